@@ -5,6 +5,7 @@
 //! turn never finishes.
 
 mod admin_commands;
+mod callers;
 mod cpu_account;
 pub mod crew;
 pub mod driver;

@@ -5,12 +5,15 @@ use std::{
     time::Duration,
 };
 
-/// The workers' total working time, and a flag in each direction.
+/// The workers' total working time, and a few flags.
 pub struct WorkerActivity {
     count: usize,
     working_nanos: AtomicU64,
+    cpu_nanos: AtomicU64,
     /// Whether each worker has a core to itself, and enough work to be worth polling for.
     pub may_poll: AtomicBool,
+    /// Whether the clients send less when the workers pause.
+    pub callers_wait: AtomicBool,
     /// Whether a worker has found the engine lagging since the monitor last looked.
     pub engine_lags: AtomicBool,
 }
@@ -21,7 +24,9 @@ impl WorkerActivity {
         WorkerActivity {
             count: workers.into(),
             working_nanos: 0.into(),
+            cpu_nanos: 0.into(),
             may_poll: false.into(),
+            callers_wait: false.into(),
             engine_lags: false.into(),
         }
     }
@@ -30,8 +35,14 @@ impl WorkerActivity {
         self.count
     }
 
-    pub fn add_working_time(&self, time: Duration) {
+    pub fn add_work(&self, time: Duration, cpu_time: Duration) {
         self.working_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+        self.cpu_nanos.fetch_add(cpu_time.as_nanos() as u64, Relaxed);
+    }
+
+    /// The processor time that their threads have used, but for polling.
+    pub fn cpu_time(&self) -> Duration {
+        Duration::from_nanos(self.cpu_nanos.load(Relaxed))
     }
 
     /// The time that all the workers have spent in turns.

@@ -4,7 +4,7 @@
 //! every worker's turns and runs the links, and the others sleep. Mail between workers then wakes nobody
 //! and waits for nothing, and all that they say to a peer shares a packet.
 //!
-//! The *standby* looks in a few hundred times a second. If a turn has gone on for long, it gives the other
+//! The *standby* looks in a hundred times a second. If a turn has gone on for long, it gives the other
 //! workers their threads back, and runs the links itself while no worker can.
 
 use std::{
@@ -23,8 +23,12 @@ use tallyport_model::Instant;
 use super::{driver::Driver, watchdog::TurnCounter};
 use crate::{mail::Mail, mailbox::await_any, peers::Plane, shared::Shared};
 
-/// How long a turn may hold up the links or the other workers before the standby acts. It looks this often.
+/// How long turns may hold up the links before the standby runs them.
 const PATIENCE: Duration = Duration::from_millis(5);
+/// How long one may hold up the other workers. A shorter delay is often a wait for a core.
+const LONG_TURN: Duration = Duration::from_millis(10);
+/// It looks this often.
+const LOOK: Duration = Duration::from_millis(10);
 /// It looks this often on a node that has next to nothing to do.
 const IDLE_LOOK: Duration = Duration::from_millis(50);
 /// That is one which has begun fewer turns than this in that time.
@@ -150,17 +154,17 @@ impl<'a> Crew<'a> {
 
     /// Runs the standby, until every sender of `stop` has been dropped.
     pub fn stand_by(&self, stop: &Receiver<()>, counter: &TurnCounter) {
-        let (mut counted, mut interval) = ((Instant(0), 0), PATIENCE);
+        let (mut counted, mut interval) = ((Instant(0), 0), LOOK);
         while stop.try_recv() == Err(TryRecvError::Empty) {
             counter.begin_turn();
             let (now, turns) = (self.node.now(), self.turns.load(Relaxed));
             let began = self.under_way.1.load(Relaxed);
-            if began != 0 && now - Instant(began) >= PATIENCE {
+            if began != 0 && now - Instant(began) >= LONG_TURN {
                 self.spread();
             }
             if now - counted.0 >= IDLE_LOOK {
                 let is_idle = self.is_gathered() && turns - counted.1 < IDLE_TURNS;
-                (counted, interval) = ((now, turns), if is_idle { IDLE_LOOK } else { PATIENCE });
+                (counted, interval) = ((now, turns), if is_idle { IDLE_LOOK } else { LOOK });
             }
             let planes = self.node.network.planes().iter();
             let neglected = Vec::from_iter(planes.filter(|it| it.is_neglected(PATIENCE, now)));

@@ -7,10 +7,14 @@ use std::time::Duration;
 
 use tallyport_model::Instant;
 
-/// It is tried if the threads' rounds took less than this many threads' time, over so long.
-const GATHER_BELOW: (f64, Duration) = (1.1, Duration::from_millis(200));
-/// It is given up if the one thread's rounds took more than this share of so long.
-const SPREAD_ABOVE: (f64, Duration) = (0.8, Duration::from_millis(50));
+/// The threads' processor time, and the length of their rounds. The second includes waits for a core,
+/// which more threads would seldom shorten, so it has the higher limits.
+pub type Worked = [Duration; 2];
+
+/// It is tried if both were under these shares of so long a time.
+const GATHER_BELOW: ([f64; 2], Duration) = ([1.1, 2.0], Duration::from_millis(200));
+/// It is given up once either is over these.
+const SPREAD_ABOVE: ([f64; 2], Duration) = ([0.8, 0.95], Duration::from_millis(100));
 /// The longest rest after a failure. An attempt that lasts for the second time is no failure.
 const LONGEST_REST: Duration = Duration::from_secs(10);
 const SUCCESS: Duration = Duration::from_secs(1);
@@ -18,15 +22,20 @@ const SUCCESS: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Gathering {
     /// When the sample began, and the working time then.
-    sample: (Instant, Duration),
+    sample: (Instant, Worked),
     gathered_at: Option<Instant>,
     rest: Duration,
     rests_until: Instant,
 }
 
 impl Gathering {
+    /// Begins the sample again.
+    pub fn skip(&mut self, worked: Worked, now: Instant) {
+        self.sample = (now, worked);
+    }
+
     /// Takes the time that all the threads have `worked`. Says whether to gather, if that is to change.
-    pub fn update(&mut self, is_gathered: bool, worked: Duration, now: Instant) -> Option<bool> {
+    pub fn update(&mut self, is_gathered: bool, worked: Worked, now: Instant) -> Option<bool> {
         if let Some(began) = self.gathered_at.take_if(|_| !is_gathered) {
             let doubled = (2 * self.rest).clamp(GATHER_BELOW.1, LONGEST_REST);
             self.rest = if now - began < SUCCESS { doubled } else { Duration::ZERO };
@@ -37,7 +46,8 @@ impl Gathering {
             return None;
         }
         let (since, before) = std::mem::replace(&mut self.sample, (now, worked));
-        let is_light = (worked - before).div_duration_f64(now - since) < limit;
+        let share = |nth: usize| (worked[nth] - before[nth]).div_duration_f64(now - since);
+        let is_light = share(0) < limit[0] && share(1) < limit[1];
         if is_gathered {
             return (!is_light).then_some(false);
         }
@@ -57,7 +67,7 @@ mod tests {
         let (mut is_gathered, mut worked) = (false, Duration::ZERO);
         let steps = (1..=6000).filter(|&nth| {
             worked += step.mul_f64(if is_gathered { gathered } else { spread });
-            let change = gathering.update(is_gathered, worked, Instant(0) + step * nth);
+            let change = gathering.update(is_gathered, [worked; 2], Instant(0) + step * nth);
             is_gathered = change.unwrap_or(is_gathered);
             is_gathered
         });

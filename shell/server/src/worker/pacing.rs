@@ -5,8 +5,8 @@
 //! together. When they are sparse a pause would gather nothing, and it makes none.
 //!
 //! The more peers a node has, the fewer of its messages share a packet, so the longer it pauses. While
-//! it does, it also [spaces its log's syncs](Pacer::sync_interval). Clients that each await an answer
-//! send less when they are made to wait, so a pause that finds little is not tried again for a while.
+//! it does, it also [spaces its log's syncs](Pacer::sync_interval). A pause that finds little is not tried
+//! again for a while, and there is none while it would slow the node's [callers](super::callers) down.
 //!
 //! A worker that is [pinned](crate::resources::scheduling) to a core of its own waits by
 //! polling. Nobody then pays to wake it, and it starts at once. Any other worker sleeps.
@@ -18,21 +18,20 @@ use std::{
 
 use tallyport_model::Instant;
 
-use crate::resources::activity::WorkerActivity;
+use crate::{resources::activity::WorkerActivity, system};
 
 /// The least time from the start of one turn to the start of the next, while busy.
 const SHORT_INTERVAL: Duration = Duration::from_micros(100);
 /// A worker is busy while one such interval brings it at least this many sockets and pieces of mail.
 const BUSY_INPUTS: u32 = 4;
-/// The long interval is this much for each peer, up to a limit. A read waits out a few of them, and
-/// a trade a few dozen.
-const INTERVAL_PER_PEER: Duration = Duration::from_micros(50);
-const LONGEST_INTERVAL: Duration = Duration::from_millis(1);
+/// Beyond so many peers, the long interval is this much for each, up to a limit. A message waits half of
+/// it at each node that it reaches. A read reaches three or four and a trade about twelve, so the limit is
+/// what leaves the slowest 1% of them within 5 and 25 ms.
+pub const FEW_PEERS: usize = 2;
+const INTERVAL_PER_PEER: Duration = Duration::from_micros(120);
+const LONGEST_INTERVAL: Duration = Duration::from_micros(1300);
 /// It is taken up once it would gather this many messages, and kept while it gathers the second number.
 const GATHERED: (u32, u32) = (3, 2);
-/// If it gathers more than this many, it is stretched in proportion, by at most the second number.
-/// Queues would otherwise cost such a node's requests more than the pauses do.
-const STRETCH: (f32, f32) = (6.0, 2.0);
 /// After it has gathered too little, it is left alone for this many samples, which double with each failure in a row.
 const RESTS: (u32, u32) = (2, 64);
 /// Syncs are this many long intervals apart.
@@ -63,9 +62,13 @@ pub struct Pacer {
     inputs: u32,
     messages: u32,
     worked: Duration,
+    /// The thread's processor time when the window began, less its polling.
+    used: Duration,
     is_busy: bool,
     /// Zero unless it is in use.
     long_interval: Duration,
+    /// Whether it is left out for the callers' sake.
+    is_held_off: bool,
     /// How many samples must pass before it is used again, and how many the next failure will cost.
     rest: u32,
     next_rest: u32,
@@ -82,9 +85,11 @@ impl Pacer {
             inputs: 0,
             messages: 0,
             long_interval: Duration::ZERO,
+            is_held_off: false,
             rest: 0,
             next_rest: RESTS.0,
             worked: Duration::ZERO,
+            used: Duration::ZERO,
             is_busy: false,
             may_poll: false,
             last_worked: Instant(0),
@@ -99,7 +104,15 @@ impl Pacer {
 
     /// The least time between two of the log's syncs that this worker's pauses leave room for.
     pub fn sync_interval(&self) -> Duration {
-        self.long_interval * TURNS_PER_SYNC
+        self.interval_in_use() * TURNS_PER_SYNC
+    }
+
+    pub fn hold_off(&mut self, is_held_off: bool) {
+        self.is_held_off = is_held_off;
+    }
+
+    fn interval_in_use(&self) -> Duration {
+        if self.is_held_off { Duration::ZERO } else { self.long_interval }
     }
 
     /// Whether to go on looking for input, and not to sleep.
@@ -148,12 +161,13 @@ impl Pacer {
             self.is_busy = SHORT_INTERVAL * self.inputs >= window * BUSY_INPUTS;
             self.choose_long_interval(window, peers);
             self.may_poll = self.activity.may_poll.load(Relaxed);
-            self.activity.add_working_time(self.worked);
+            let used = system::thread_cpu_time().saturating_sub(self.polling_time).max(self.used);
+            self.activity.add_work(self.worked, used - std::mem::replace(&mut self.used, used));
             (self.window_began, self.worked) = (ended, Duration::ZERO);
             (self.inputs, self.messages) = (0, 0);
         }
         let short_interval = if self.is_busy { SHORT_INTERVAL } else { Duration::ZERO };
-        let pause = short_interval.max(self.long_interval).checked_sub(ended - began);
+        let pause = short_interval.max(self.interval_in_use()).checked_sub(ended - began);
         pause.filter(|pause| *pause >= MIN_PAUSE)
     }
 
@@ -161,18 +175,14 @@ impl Pacer {
         let interval = (INTERVAL_PER_PEER * peers as u32).min(LONGEST_INTERVAL);
         let was_used = !self.long_interval.is_zero();
         let least = if was_used { GATHERED.1 } else { GATHERED.0 };
-        let gathers = interval > SHORT_INTERVAL && interval * self.messages >= window * least;
+        let gathers = peers > FEW_PEERS && interval * self.messages >= window * least;
         self.rest = self.rest.saturating_sub(1);
         if was_used && gathers {
             self.next_rest = (self.next_rest / 2).max(RESTS.0);
         } else if was_used {
             (self.rest, self.next_rest) = (self.next_rest, (2 * self.next_rest).min(RESTS.1));
         }
-        let gathered = (interval * self.messages).div_duration_f32(window);
-        self.long_interval = match gathers && self.rest == 0 {
-            true => interval.mul_f32((gathered / STRETCH.0).clamp(1.0, STRETCH.1)),
-            false => Duration::ZERO,
-        };
+        self.long_interval = if gathers && self.rest == 0 { interval } else { Duration::ZERO };
     }
 }
 
@@ -208,14 +218,14 @@ mod tests {
     }
 
     #[test]
-    fn the_pause_grows_with_the_peers_and_the_load_and_an_idle_worker_makes_none() {
+    fn the_pause_grows_with_the_peers_and_an_idle_worker_makes_none() {
         let micros =
             |(peers, messages)| (interval_among(peers, messages).as_secs_f64() * 1e6).round();
         assert_eq!(
             [(2, 1000), (10, 1), (10, 10), (10, 18), (10, 1000)].map(micros),
-            [0., 0., 500., 750., 1000.]
+            [0., 0., 1200., 1200., 1200.]
         );
-        assert_eq!([(400, 2), (400, 5), (400, 1000)].map(micros), [0., 1000., 2000.]);
+        assert_eq!([(400, 2), (400, 5), (400, 1000)].map(micros), [0., 1300., 1300.]);
     }
 
     #[test]

@@ -1,20 +1,24 @@
 //! The event loop of one thread of the [crew](super::crew). In each *round* it waits for input, reads the
 //! links, takes the turns of its workers that have something to do, writes the links, and may pause.
 
-use std::{sync::MutexGuard, thread};
+use std::{
+    sync::{MutexGuard, atomic::Ordering::Relaxed},
+    thread,
+};
 
 use rustix::event::{PollFd, PollFlags};
 use tallyport_model::Instant;
 use tallyport_node::standstill::MAX_SLEEP;
 
 use super::{
+    callers::{self, Callers},
     crew::{Crew, GATHERER},
     driver::{Driver, TurnTerms},
     gathering::Gathering,
-    pacing::Pacer,
+    pacing::{FEW_PEERS, Pacer},
     watchdog::TurnCounter,
 };
-use crate::{mailbox::await_any, peers::Plane};
+use crate::{mailbox::await_any, peers::Plane, system};
 
 /// A thread that has several workers goes over them this often at most in a round, for their mail to each other.
 const MAX_PASSES: usize = 2;
@@ -26,7 +30,9 @@ struct Rounds<'a> {
     seats: Vec<u16>,
     planes: Vec<&'a Plane>,
     pacer: Pacer,
+    /// Only the gatherer uses these two.
     gathering: Gathering,
+    callers: Callers,
     is_finished: bool,
 }
 
@@ -40,6 +46,7 @@ pub fn run(crew: &Crew, thread: u16, counter: &TurnCounter) {
         planes: Vec::new(),
         pacer: Pacer::new(crew.node.activity.clone()),
         gathering: Gathering::default(),
+        callers: Callers::default(),
         is_finished: false,
     };
     while !rounds.is_finished {
@@ -95,19 +102,33 @@ impl<'a> Rounds<'a> {
             // The thread that has them may be waiting for this core.
             thread::yield_now();
         }
+        let wall = system::wall_time();
+        let trial = callers::trial_at(wall).filter(|_| node.address_book.peers() > FEW_PEERS);
+        let callers_wait = node.activity.callers_wait.load(Relaxed);
+        self.pacer.hold_off(trial.map_or(callers_wait, |pauses| !pauses));
         let pause = self.pacer.end_round(began, ended, node.address_book.peers());
         if self.thread == GATHERER {
-            match self.gathering.update(
-                self.crew.is_gathered(),
-                node.activity.working_time(),
-                ended,
-            ) {
-                Some(true) => self.crew.gather(),
-                Some(false) => self.crew.spread(),
-                None => {}
+            if self.callers.look(wall, || node.clients.commands()) != callers_wait {
+                tracing::debug!("pauses slow the clients down: {}", !callers_wait);
+                node.activity.callers_wait.store(!callers_wait, Relaxed);
             }
+            self.gather_or_spread(trial == Some(false) && !callers_wait, ended);
         }
         self.pacer.pause(pause);
+    }
+
+    /// A moment without the usual pauses says nothing of the usual load.
+    fn gather_or_spread(&mut self, is_unusual: bool, now: Instant) {
+        let activity = &self.crew.node.activity;
+        let worked = [activity.cpu_time(), activity.working_time()];
+        if is_unusual {
+            return self.gathering.skip(worked, now);
+        }
+        match self.gathering.update(self.crew.is_gathered(), worked, now) {
+            Some(true) => self.crew.gather(),
+            Some(false) => self.crew.spread(),
+            None => {}
+        }
     }
 
     /// Waits until a worker or a plane has something to do, and reads the planes. Says when the wait ended,
