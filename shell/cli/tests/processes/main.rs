@@ -41,6 +41,7 @@ mod slowlog;
 mod sorted_sets;
 mod splits;
 mod standby;
+mod threads;
 mod tls;
 mod upgrades;
 mod users;
