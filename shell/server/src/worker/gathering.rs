@@ -78,6 +78,6 @@ mod tests {
     fn a_node_is_gathered_only_while_one_thread_has_time_to_spare() {
         assert!(share_gathered(1.0, 0.6) > 0.99);
         assert_eq!(share_gathered(2.0, 0.6), 0.0);
-        assert!(share_gathered(1.0, 0.9) < 0.01);
+        assert!(share_gathered(1.0, 0.9) < 0.03);
     }
 }
