@@ -10,7 +10,7 @@ Reading, and then a temporary count of every message by its kind, found these so
 
 | source | why it rose when things were late | now |
 |---|---|---|
-| searches for relays | Each node could send 45 pings a second, and more while *its own* round trips were prompt, which says nothing of the target's network. A search for a dead neighbour dialled all 1,000 nodes as relays. | A [ration](../../core/node/src/health/links/ration.rs), which only success enlarges. |
+| searches for relays | Each node could send 45 pings a second, and more while *its own* round trips were prompt, which says nothing of the target's network. A search for a dead neighbour dialled all 1,000 nodes as relays. | A ration, which only success enlarges. |
 | the upkeep of relays | It went on every 200 ms, from every stranger. | It waits for the patience while the relay answers. |
 | the test for being cut off | A node whose replicas had no leaders asked 256 shards a second, and so dialled every node. After a reboot of all, every node did. | It asks 16 shards, two a second, and then one in 7.5 s. |
 | questions about the time | A node with too few witnesses asked two new strangers in each round. | It does so once in twice the patience. |
