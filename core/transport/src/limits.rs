@@ -64,6 +64,8 @@ pub(crate) const LONGEST_GAP: Duration = Duration::from_millis(10);
 pub(crate) const LONGEST_RAFT_GAP: Duration = Duration::from_micros(1500);
 /// The writes that a link may make out of turn, so that a heartbeat does not hold up a quiet link's request.
 pub(crate) const EARLY_WRITES: TokenBucket = TokenBucket::new(3, Duration::from_millis(25));
+/// A node with few links can afford to write them often, so its frames wait at most this long for each.
+pub(crate) const LONGEST_GAP_PER_LINK: Duration = Duration::from_micros(500);
 /// How long an answer, or a frame that is not urgent, waits for a packet that is written anyway.
 pub(crate) const LONGEST_RIDE_WAIT: Duration = Duration::from_millis(20);
 /// A link with nothing to say asks for an answer this often.

@@ -263,7 +263,10 @@ impl Link {
         condition: Condition,
         now: Instant,
     ) -> bool {
-        let (is_kept, is_bridge) = (self.is_kept(), self.is_bridge);
+        // A link that only one end reported would let that end think itself joined, with no way back to it.
+        // mutant: grid_both_ends_report
+        let is_bridge = self.is_bridge || self.announced_until.is_some();
+        let is_kept = self.is_kept();
         let State::Open(Connection { echo, told, .. }) = &mut self.state else {
             unreachable!("only an open link is ever due")
         };

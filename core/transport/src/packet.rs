@@ -31,7 +31,7 @@ pub(crate) struct Head {
     pub asks: bool,
     /// Its sender needs the link even while it is idle.
     pub is_kept: bool,
-    /// Its sender needs the link to reach a majority.
+    /// Its sender routes by the link although the layout may lack it, so the receiver must report it too.
     pub is_bridge: bool,
     pub condition: Condition,
     pub answer: Answer,

@@ -5,8 +5,7 @@ use std::time::Duration;
 use tallyport_model::Instant;
 
 use crate::limits::{
-    CHANGE_SPAN, DOUBT, FIRST_ROUND_TRIP, LONGEST_GAP, LONGEST_RIDE_WAIT, SILENCE, WINDOW_BYTES,
-    WINDOW_DELAY,
+    CHANGE_SPAN, DOUBT, FIRST_ROUND_TRIP, LONGEST_RIDE_WAIT, SILENCE, WINDOW_BYTES, WINDOW_DELAY,
 };
 
 /// It includes the time that a packet waits to be read, and not the time that its answer is held.
@@ -73,9 +72,9 @@ impl RoundTrip {
         self.window
     }
 
-    /// How long a write waits for the answer to the last, on a node whose links meet such queues.
-    pub fn longest_gap(&self, queueing: Duration) -> Duration {
-        (self.usual * 2).min(LONGEST_GAP + queueing)
+    /// How long a write waits for the answer to the last, if its node allows that long.
+    pub fn longest_gap(&self) -> Duration {
+        self.usual * 2
     }
 
     /// After this long without an answer, the peer is passed over as a relay.

@@ -17,7 +17,7 @@ use crate::{
     echo::Pace,
     lateness::LatenessMeter,
     layout::Layout,
-    limits::{self, MAP_LAG, NEVER, PACED_LINKS, Settings},
+    limits::{self, LONGEST_GAP, LONGEST_GAP_PER_LINK, MAP_LAG, NEVER, PACED_LINKS, Settings},
     link::{Arrivals, Link},
     links::Links,
     news::News,
@@ -253,7 +253,9 @@ impl Transport {
             }
         }
         self.news.forget(|node| old.contains(node) && !self.layout.contains(node));
-        self.pace.least_gap = self.settings.gap_per_link * neighbours.len().min(PACED_LINKS) as u32;
+        let paced = neighbours.len().min(PACED_LINKS) as u32;
+        self.pace.least_gap = self.settings.gap_per_link * paced;
+        self.pace.longest_gap = LONGEST_GAP.min(LONGEST_GAP_PER_LINK * paced);
         (self.routes, self.chores_at) = (None, now);
     }
 

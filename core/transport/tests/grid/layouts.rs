@@ -91,6 +91,18 @@ fn a_cell_of_more_than_64_nodes_relays_round_a_dead_link() {
 }
 
 #[test]
+fn a_node_whose_only_working_links_are_former_ones_is_still_reached() {
+    let mut network = cluster(48);
+    network.layout = Arc::new(Layout::new(members(54)));
+    network.nodes[0].transport.obey(Order::Layout(network.layout.clone()), network.now);
+    (1..54).for_each(|node| network.start(node, network.layout.clone()));
+    // Raft keeps one former link open, whose other end has restarted and knows nothing of it.
+    network.neighbours(0).into_iter().for_each(|peer| network.cut(0, peer));
+    (0..6).for_each(|_| _ = network.exchange(&[(0, 10)], crate::traffic::RAFT, 500));
+    network.assert_delivers(&network.pairs_with(0));
+}
+
+#[test]
 fn nodes_whose_maps_differ_reach_each_other() {
     for (seed, informed_percent) in [(0, 0), (1, 30), (2, 50), (3, 70), (4, 90)] {
         let mut network = cluster(135);

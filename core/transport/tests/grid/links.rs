@@ -22,13 +22,22 @@ fn tickets(network: &Network) -> Vec<u64> {
 #[test]
 fn a_busy_link_is_written_once_a_round_trip_at_any_load() {
     for frames in [500, 5000] {
-        let mut network = cluster(3);
+        let mut network = cluster(21);
         let before = network.total(|it| it.packets);
         let outcome = network.exchange(&[(0, 1), (1, 0)].repeat(frames), Handling::QUESTION, 200);
         let packets = network.total(|it| it.packets) - before;
         assert!((180..=230).contains(&packets), "{packets} packets for {frames} frames each way");
         assert!(outcome.lost == 0 && outcome.slowest() < ONE_WAY * 5, "{:?}", outcome.slowest());
     }
+}
+
+#[test]
+fn among_three_nodes_a_frame_waits_for_a_millisecond_at_most() {
+    let mut network = cluster(3);
+    network.nodes[1].lateness = ms(30);
+    network.run(ms(3000));
+    let slowest = network.exchange(&[(0, 1); 500], Handling::QUESTION, 100).slowest();
+    assert!(slowest < ms(31) + ms(3) / 2, "{slowest:?}");
 }
 
 #[test]
@@ -46,7 +55,7 @@ fn a_question_and_its_answer_never_wait() {
 
 #[test]
 fn raft_is_not_held_for_a_peer_that_is_late() {
-    let mut network = cluster(3);
+    let mut network = cluster(21);
     network.nodes[1].lateness = ms(30);
     network.run(ms(3000));
     let mut wait = |handling| network.exchange(&[(0, 1); 500], handling, 100).slowest() - ms(31);
