@@ -90,8 +90,7 @@ impl LogWriter {
     }
 
     pub fn are_entries_written(&self, ctx: &Context) -> bool {
-        self.pending.iter().all(|write| write.last.is_none())
-            && ctx.raft.raft_log.unstable_entries().is_empty()
+        self.pending.iter().all(|write| write.last.is_none()) && !ctx.log().has_fresh()
     }
 
     /// Makes the next write carry the replica's record, because its [`DiskVerification`] has changed.
