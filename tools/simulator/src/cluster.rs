@@ -337,7 +337,7 @@ impl Cluster {
             machine.node,
             run,
             setup.links.clone(),
-            rng.bits(),
+            clock.origin,
             clock.read(self.now),
         );
         machine.refuses_connections = false;

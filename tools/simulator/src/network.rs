@@ -195,6 +195,8 @@ struct Link {
     /// When all that has been written will have left, and when it will have arrived.
     sent_at: Time,
     arrives_at: Time,
+    /// When the latest burst of packets arrives, unless they meet a queue.
+    burst_at: Time,
     /// Until then, what is written shares the last packet.
     gathers_until: Time,
 }
@@ -293,21 +295,25 @@ impl Network {
         }
         let (link, impairment) = (&mut self.links[from][to], self.impairments.get(&(from, to)));
         link.sent_at = link.sent_at.max(now) + self.capacity.time_for(bytes);
-        let mut arrival = link.sent_at + self.latency / 8;
-        if now >= link.gathers_until {
-            let (mut leaves, mut is_lost) = (now, false);
-            if let Some(cap) = self.packet_cap.filter(|cap| from % cap.hosts != to % cap.hosts) {
-                let free_at = &mut self.uplinks[from % cap.hosts];
-                *free_at = (*free_at).max(now) + seconds(1) / cap.packets_per_second;
-                (leaves, is_lost) = (*free_at, *free_at > now + cap.longest_wait);
-            }
-            link.gathers_until = if is_lost { leaves } else { now + Duration::from_nanos(1) };
-            if let Some(&Impairment::Loss(share)) = impairment {
-                is_lost |= self.rng.chance(share * TIMEOUT_SHARE);
-            }
-            let stall = if is_lost { RETRANSMISSION_TIMEOUT } else { Duration::ZERO };
-            arrival = arrival.max(leaves + stall + self.rng.around(self.latency));
+        if let Some(cap) = self.packet_cap.filter(|cap| from % cap.hosts != to % cap.hosts)
+            && now >= link.gathers_until
+        {
+            let free_at = &mut self.uplinks[from % cap.hosts];
+            *free_at = (*free_at).max(now) + seconds(1) / cap.packets_per_second;
+            let is_lost = *free_at > now + cap.longest_wait;
+            let leaves = if is_lost { *free_at + RETRANSMISSION_TIMEOUT } else { *free_at };
+            link.gathers_until = if is_lost { *free_at } else { now + Duration::from_nanos(1) };
+            link.arrives_at = link.arrives_at.max(leaves + self.latency / 8);
         }
+        if link.burst_at < now + self.latency / 4 {
+            link.burst_at = now + self.rng.around(self.latency);
+            if let Some(&Impairment::Loss(share)) = impairment
+                && self.rng.chance(share * TIMEOUT_SHARE)
+            {
+                link.burst_at = link.burst_at + RETRANSMISSION_TIMEOUT;
+            }
+        }
+        let mut arrival = link.burst_at.max(link.sent_at + self.latency / 8);
         if let Some(&Impairment::Delay(delay)) = impairment {
             arrival = arrival + delay;
         }
