@@ -8,13 +8,13 @@ import time
 from contextlib import suppress
 
 from far_links import FarCluster, spawn
+from peer_wire import PeerWire
 from rig import CONTROL, SetUpFailed, Skipped, at_once, eventually
 from staggered_volumes import Copied
 
 NODES = range(3)
 SHARD_0, SHARD_1, NO_SHARD = 0, 1, 0x7F
-FRAGMENT, LAST_FRAGMENT = 1, 2
-FRAME_HEAD, RECORD_HEAD = 81, 11
+FRAME_HEAD, RECORD_HEAD = 68, 11
 PUT_OWNERSHIP, PUT_HANDOVER, DROP_COPY = b"\0\2\0\x1e", b"\0\2\0\x1f", b"\3\1\0\3\1\1\3\1\2"
 
 
@@ -34,17 +34,12 @@ class Stranding(FarCluster, Copied):
 
     def carry(self, source: socket.socket, sink: socket.socket) -> None:
         def deliver() -> None:
-            with suppress(OSError, struct.error), source.makefile("rb") as frames:
+            with suppress(OSError, IndexError, struct.error), source.makefile("rb") as frames:
                 sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                is_within_message = False
+                wire = PeerWire(self.misaddress)
                 while header := frames.read(24):
                     word, cluster = struct.unpack_from("<IQ", header, 4)
-                    payload, kind = frames.read(word & 0xFFFFFF), word >> 24 & 0x7F
-                    is_fragment = kind in (FRAGMENT, LAST_FRAGMENT)
-                    if not (is_fragment and is_within_message):
-                        payload = self.misaddress(bytearray(payload))
-                    if is_fragment:
-                        is_within_message = kind == FRAGMENT
+                    payload = wire.rewrite(frames.read(word & 0xFFFFFF))
                     sink.sendall(header[:16] + struct.pack("<Q", self.checksum(payload, seed=cluster ^ word >> 24)) + payload)
             with suppress(OSError):
                 sink.shutdown(socket.SHUT_RDWR)
