@@ -187,7 +187,7 @@ impl TaskContext {
     /// A reply has come through workers that are under this pressure.
     #[inline]
     pub fn note_pressure(&mut self, pressure: Pressure, now: Instant) {
-        if pressure.ratio() > 1.0 {
+        if pressure > Pressure(100) {
             self.check_budget.pause(now);
         }
     }

@@ -4,7 +4,7 @@
 //! Every ticket gets exactly one answer, by its request's deadline. The coordinator routes replies
 //! and runs the timers, and the call's [`Task`] knows the protocol.
 //!
-//! A call is *quiet* for its first moments, unless something unusual happens to it or a leader changes.
+//! A call is *quiet* until its first message could be overdue, unless something unusual happens to it or a leader changes.
 //! No timer can concern it then, so sweeps pass it over, and only its replies move it along.
 
 mod admit;
@@ -13,11 +13,14 @@ mod copies;
 mod races;
 mod reads;
 mod receive;
+mod refusals;
 mod seats;
 mod submit;
 mod timing;
+mod unopened;
+mod verify;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use slab::Slab;
 use tallyport_model::{
@@ -30,11 +33,12 @@ use tallyport_model::{
 };
 
 use self::{
-    admit::SheddingLog,
     call::{Call, CallId},
+    refusals::SheddingLog,
+    unopened::Unopened,
 };
 use crate::{
-    Counters, Directory, Effect, Tuning,
+    Counters, Directory, Effect, LinkWait, Tuning,
     admission::Admission,
     context::TaskContext,
     deadline::Deadline,
@@ -57,12 +61,15 @@ pub struct Coordinator {
     /// How many resent requests have joined calls.
     joined: usize,
     admission: Admission,
-    /// The queued calls whose deadlines will come sooner than their queues suppose, by arrival.
-    queued_late: BTreeSet<(Instant, usize)>,
+    unopened: Slab<Unopened>,
+    links: LinkWait,
     racers: Racers,
     unused_room: Vec<admit::UnusedRoom>,
     /// The calls that the next sweep looks at. A call that is only queueing is not among them.
     to_poll: Vec<CallId>,
+    /// The quiet calls, and some that have ended, and when a sweep must next look among them.
+    quiet: Vec<CallId>,
+    next_look: Instant,
     /// The last sweep's list, which is kept for its memory.
     polled: Vec<CallId>,
     /// For each shard, the calls that are waiting to hear from its leader.
@@ -88,7 +95,10 @@ impl Coordinator {
             batches_reads: false,
             by_id: HashMap::default(),
             joined: 0,
-            queued_late: BTreeSet::new(),
+            unopened: Slab::new(),
+            links: LinkWait::default(),
+            quiet: Vec::new(),
+            next_look: Instant(0),
             racers: Racers::default(),
             unused_room: Vec::new(),
             to_poll: Vec::new(),
@@ -109,9 +119,7 @@ impl Coordinator {
             self.unseat_all();
         }
         let shards = directory.slots().shard_count();
-        for shard in (self.context.routes.shards()..shards).map(GroupId) {
-            self.admission.add_shard(shard, &self.context.tuning);
-        }
+        self.admission.set_shards(shards);
         self.batches.set_shards(shards);
         self.awaiting_leader.resize(shards.into(), Vec::new());
         // The next sweep lets each call divide its request anew.
@@ -124,6 +132,7 @@ impl Coordinator {
     /// Tells how much longer than usual a shard's reply should be awaited, because the whole cluster is late.
     pub fn set_grace(&mut self, grace: Duration) {
         self.context.routes.grace = grace;
+        self.admission.set_grace(grace, &self.context.tuning);
     }
 
     /// Which shard owns which slots, by the latest routes.
@@ -136,6 +145,8 @@ impl Coordinator {
     pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool) {
         // mutant: revoke_unseats
         self.unseat_all();
+        self.revoke_unopened(&is_revoked);
+        self.next_look = Instant(0);
         for (_, call) in self.calls.iter_mut().filter(|(_, call)| is_revoked(call.ticket)) {
             (call.is_revoked, call.quiet_until) = (true, Instant(0));
         }
@@ -190,12 +201,15 @@ impl Coordinator {
         routes.sweep(now, tuning, outgoing);
         recent_attempts.trim(routes, tuning, now);
         let has_changed = routes.take_change();
-        let patience = if has_changed { Duration::ZERO } else { tuning.ping_delay / 2 };
+        let patience = if has_changed { Duration::ZERO } else { tuning.resend_timeout };
         // mutant: late_seats_get_calls
         if let Some(latest) = now.0.checked_sub(patience.as_nanos() as u64) {
             self.unseat_sent_by(Instant(latest));
         }
         self.sweep_waves(clock);
+        if has_changed || now >= self.next_look || self.admission.queued() > 0 {
+            self.look_among_quiet_calls(has_changed, now);
+        }
 
         let mut listed = std::mem::replace(&mut self.to_poll, std::mem::take(&mut self.polled));
         for (index, serial) in listed.drain(..) {
@@ -216,9 +230,34 @@ impl Coordinator {
         }
         self.polled = listed;
         self.start_admitted(clock);
-        self.sweep_queues(clock);
+        self.sweep_queue(clock);
         self.start_admitted(clock);
         self.check_racers_by_age(clock);
+    }
+
+    /// Hands the quiet calls to the sweeps whose time will be up before the next look. While requests
+    /// wait, it also takes back the permits that the others are not using.
+    fn look_among_quiet_calls(&mut self, has_changed: bool, now: Instant) {
+        self.next_look = now + self.context.tuning.ping_delay;
+        let mut quiet = std::mem::take(&mut self.quiet);
+        quiet.retain(|&(index, serial)| {
+            let Some(call) = self.calls.get_mut(index).filter(|it| it.serial == serial) else {
+                return false;
+            };
+            if has_changed || call.is_to_poll || call.quiet_until < self.next_look {
+                call.is_listed_as_quiet = false;
+                if !call.admission.is_queued() && !std::mem::replace(&mut call.is_to_poll, true) {
+                    self.to_poll.push((index, serial));
+                }
+                return false;
+            }
+            if self.admission.queued() > 0 && call.may_have_idle_permits(&self.context.tuning, now)
+            {
+                self.release_idle_permits(index, now);
+            }
+            true
+        });
+        self.quiet = quiet;
     }
 
     /// When [`Coordinator::tick`] is next needed.
@@ -289,7 +328,7 @@ impl Coordinator {
     /// How many requests have yet to be answered.
     #[inline]
     pub fn in_flight(&self) -> usize {
-        self.calls.len() + self.waves.seated + self.joined
+        self.calls.len() + self.waves.seated + self.unopened.len() + self.joined
     }
 
     /// Those that were sent again and share the call of an earlier copy, so that they hold no steps.
@@ -455,8 +494,14 @@ impl Coordinator {
     #[inline]
     fn keep_track_of(&mut self, index: usize) {
         let call = &mut self.calls[index];
-        if !call.admission.is_queued() && !std::mem::replace(&mut call.is_to_poll, true) {
-            self.to_poll.push((index, call.serial));
+        if !call.admission.is_queued() && !call.is_to_poll {
+            let (is_listed, list) = match call.quiet_until > self.next_look {
+                true => (&mut call.is_listed_as_quiet, &mut self.quiet),
+                false => (&mut call.is_to_poll, &mut self.to_poll),
+            };
+            if !std::mem::replace(is_listed, true) {
+                list.push((index, call.serial));
+            }
         }
         let current = call.task.current();
         if current != call.current {

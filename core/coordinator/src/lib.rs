@@ -11,7 +11,7 @@
 //! | `coordinator` | the requests in flight, as calls or seats, and how each is admitted, driven and answered |
 //! | `tasks` | one state machine for each kind of request, of which `write` is two-phase commit |
 //! | `progress`, `context` | what a task returns, and the state that is lent to it |
-//! | `admission` | admission control for each shard and hot key |
+//! | `admission` | the one queue, and the gates that let requests out of it |
 //! | `deadline` | how long a request may wait, here and in the shards |
 //! | `routes` | the cache of each shard's leader, and the pings that keep it current |
 //! | `download` | fetching large pages of history in pieces |
@@ -44,6 +44,7 @@ mod routes;
 mod tasks;
 mod waves;
 
+pub use admission::LinkWait;
 pub use api::{Counters, Directory, Effect, Tuning};
 pub use coordinator::Coordinator;
 pub use latency::Latency;

@@ -12,6 +12,10 @@ use tallyport_model::Threshold;
 pub const SMALL_REQUEST: usize = 4 << 10;
 /// No more copies of a large request may join its call, since each is given its own outputs.
 pub const MAX_BULKY_COPIES: usize = 8;
+/// The size of the cluster changes the first windows by at most this factor.
+pub const MAX_INITIAL_SCALE: f32 = 4.0;
+/// No request weighs more than this at a gate. It would go alone, and earn the longest pause, anyway.
+pub const MAX_PERMIT_COST: usize = 256 << 20;
 /// The table of IDs has at least this many places for each ID, so that a free one is seldom far off.
 pub const PLACES_PER_ID: usize = 4;
 pub const FIRST_PLACES: usize = 64;

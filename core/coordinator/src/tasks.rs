@@ -31,7 +31,7 @@ use self::{
     write::Write,
 };
 use crate::{
-    admission::{Admission, Limiters},
+    admission::{Admission, Class, GateId, GateList},
     context::TaskContext,
     deadline::Deadline,
     parts::Parts,
@@ -226,21 +226,26 @@ impl Task {
         !matches!(self, Task::Write(_) | Task::FinalizeOutcome(_))
     }
 
-    /// The limiters from which it needs permits before it starts.
+    /// Adds the gates of the hot keys that it names. A key is looked up only if its slot has a hot one.
     #[inline]
-    pub fn limiters(&self, admission: &Admission) -> Limiters {
-        let Some(parts) = self.parts() else { return self.limiters_without_steps(admission) };
-        let keys = parts.all_steps().iter().map(|step| (step.slot(), move || step.key()));
-        admission.limiters_for(parts.iter().map(|part| part.shard), keys, self.is_read())
+    pub fn list_hot_keys(&self, admission: &Admission, gates: &mut GateList) {
+        let is_read = self.is_read();
+        for step in self.parts().map(|parts| parts.all_steps()).unwrap_or_default() {
+            if admission.may_be_hot(step.slot(), is_read) {
+                admission.add_if_hot(step.key(), is_read, gates);
+            }
+        }
     }
 
-    #[cold]
-    fn limiters_without_steps(&self, admission: &Admission) -> Limiters {
-        let limiter = |shard| admission.shard(shard, false);
-        match self {
-            Task::FinalizeOutcome(task) => Limiters::from_slice(&[limiter(task.shard())]),
-            Task::KeyScan(key_scan) => key_scan.shards().map(limiter).collect(),
-            Task::Read(_) | Task::Write(_) | Task::Broadcast(_) => Limiters::new(),
+    /// Adds the gates of the shards from which it needs permits before it starts.
+    #[inline]
+    pub fn list_shards(&self, class: Class, gates: &mut GateList) {
+        let mut add = |shard| gates.push(GateId::Shard(class, shard));
+        match (self.parts(), self) {
+            (Some(parts), _) => parts.iter().for_each(|part| add(part.shard)),
+            (None, Task::FinalizeOutcome(task)) => add(task.shard()),
+            (None, Task::KeyScan(key_scan)) => key_scan.shards().for_each(add),
+            (None, _) => {}
         }
     }
 

@@ -24,6 +24,7 @@ use tallyport_model::{
 };
 
 use crate::{
+    admission::{Class, GateId},
     limits::{MAX_SPARE_BATCH_BYTES, MAX_SPARE_BATCHES, MAX_SPARE_WAVES},
     request_ids::{Owner, RequestIds},
     routes::Sent,
@@ -68,9 +69,20 @@ pub struct SeatedRead {
     pub steps: Steps,
     pub sent: Option<Sent>,
     pub shard: GroupId,
+    /// How long it waited for admission.
+    pub waited_micros: u32,
+    pub class: Class,
+    pub has_worker_permit: bool,
     pub is_pipelined: bool,
     /// Whether it is a [`MergedRead`](tallyport_model::request::Request::MergedRead).
     pub is_merged: bool,
+}
+
+impl SeatedRead {
+    pub fn permits(&self) -> impl Iterator<Item = GateId> + use<> {
+        let worker = self.has_worker_permit.then_some(GateId::Worker);
+        worker.into_iter().chain([GateId::Shard(self.class, self.shard)])
+    }
 }
 
 impl Seat {

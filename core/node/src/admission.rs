@@ -1,11 +1,9 @@
 //! A worker's part in admission control, which keeps new work from crowding out the work under way.
 //!
-//! The queues and windows are the coordinator's. The worker bounds the time that a turn gives to new
+//! The queue and the windows are the coordinator's. The worker bounds the time that a turn gives to new
 //! requests and to large ones, and measures the delay by which coordinators size their windows.
-//! While the whole cluster is late, it also limits its requests in flight to all shards together.
 
 pub mod backlog;
-pub mod congestion;
 pub mod giant_gate;
 pub mod intake;
 pub mod next_read;

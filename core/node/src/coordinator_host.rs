@@ -5,24 +5,21 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
+use tallyport_coordinator::{self as coordinator, Coordinator, Directory, LinkWait};
 use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, SlotMap, Timestamp,
     placement::ShardMap,
     protocol::ToCoordinator,
     pubsub,
     records::{Outgoing, Recipient, ToCoordinatorRef},
-    request::{Answer, Request, Ticket},
+    request::{Request, Ticket},
     step::Traits,
     wall_time,
 };
 
 use crate::{
     Config, Effect, Location,
-    admission::{
-        congestion::{CongestionControl, Verdict},
-        script_time::ScriptTime,
-    },
+    admission::script_time::ScriptTime,
     leader_acks::LocalAcks,
     lifetime_check::LifetimeCheck,
     pubsub::{Doubts, Publisher, Receiver},
@@ -43,7 +40,8 @@ pub(crate) struct CoordinatorHost {
     /// of the sessions do not both fit in the processor's cache.
     arrivals: Vec<(Ticket, Request, Instant)>,
     pub lifetime_check: LifetimeCheck,
-    pub congestion: CongestionControl,
+    /// The share of its time for which the worker has lately been computing.
+    pub utilization: f32,
     script_time: ScriptTime,
     pub publisher: Publisher,
     pub receiver: Receiver,
@@ -96,7 +94,7 @@ impl CoordinatorHost {
                 .with_read_batches(),
             arrivals: Vec::new(),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
-            congestion: CongestionControl::default(),
+            utilization: 0.0,
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
             publisher: Publisher::new(endpoint, incarnation, doubts),
             receiver: Receiver::new(may_be_new),
@@ -144,8 +142,7 @@ impl CoordinatorHost {
     #[inline]
     pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
         // Whether a request is refused unheard depends on every one before it.
-        let is_calm = !self.congestion.has_window() && !self.coordinator.is_shedding();
-        if !(is_calm && is_plain(&request)) {
+        if self.coordinator.is_shedding() || !is_plain(&request) {
             return self.submit_other(ticket, request, router);
         }
         self.arrivals.push((ticket, request, router.now()));
@@ -156,12 +153,10 @@ impl CoordinatorHost {
 
     #[inline(never)]
     fn start_arrivals(&mut self, router: &mut Router) {
-        let running = self.coordinator.running();
         for (ticket, request, arrived) in self.arrivals.drain(..) {
             // mutant: arrivals_keep_their_time
             self.coordinator.submit_since(arrived, ticket, request, &mut router.clock);
         }
-        self.congestion.note_calm_starts(self.coordinator.running().saturating_sub(running));
     }
 
     #[inline]
@@ -173,8 +168,7 @@ impl CoordinatorHost {
 
     /// How many requests the coordinator, or something on the way to it, has yet to answer.
     pub fn in_flight(&self) -> usize {
-        let waiting = self.arrivals.len() + self.lifetime_check.len() + self.congestion.waiting();
-        self.coordinator.in_flight() + waiting
+        self.coordinator.in_flight() + self.arrivals.len() + self.lifetime_check.len()
     }
 
     #[inline(never)]
@@ -191,7 +185,7 @@ impl CoordinatorHost {
             _ => self.lifetime_check.hold(ticket, request, &router.clock),
         };
         if let Some(request) = ready {
-            self.admit(ticket, request, router);
+            self.coordinator.submit(ticket, request, &mut router.clock);
         }
     }
 
@@ -218,31 +212,8 @@ impl CoordinatorHost {
 
     pub fn receive_time(&mut self, message: wall_time::Message, router: &mut Router) {
         for (ticket, request) in self.lifetime_check.receive(message, router) {
-            self.admit(ticket, request, router);
+            self.coordinator.submit(ticket, request, &mut router.clock);
         }
-    }
-
-    fn admit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
-        if let Some(request) = self.congestion.admit(ticket, request, router.now()) {
-            self.start(ticket, request, router);
-        }
-    }
-
-    fn start(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
-        let running = self.coordinator.running();
-        self.coordinator.submit(ticket, request, &mut router.clock);
-        if self.coordinator.running() > running {
-            self.congestion.note_start(ticket, router.now());
-        }
-    }
-
-    /// Whether the congestion window has no room for a further request, which then counts as refused.
-    pub fn refuses_for_congestion(&mut self, is_resent: bool) -> bool {
-        let is_refused = self.congestion.refuses(is_resent);
-        if is_refused {
-            self.coordinator.count_refusal();
-        }
-        is_refused
     }
 
     /// Stops the requests that were let in under rights which may be gone.
@@ -252,15 +223,7 @@ impl CoordinatorHost {
         let is_revoked = |ticket| !Doubts::owns(ticket) && is_revoked(ticket);
         self.lifetime_check.revoke(is_revoked);
         self.publisher.revoke(is_revoked, router);
-        for ticket in self.congestion.withdraw(is_revoked) {
-            self.refuse(ticket, router);
-        }
         self.coordinator.revoke(is_revoked);
-    }
-
-    fn refuse(&mut self, ticket: Ticket, router: &mut Router) {
-        self.coordinator.count_refusal();
-        self.publisher.answer(ticket, Answer::Overloaded, Timestamp(0), router);
     }
 
     pub fn receive(
@@ -312,19 +275,30 @@ impl CoordinatorHost {
         self.script_time.tick(router);
         self.publisher.tick(router);
         for (ticket, read) in self.publisher.doubts.take_reads(router.now()) {
-            self.admit(ticket, read, router);
+            self.coordinator.submit(ticket, read, &mut router.clock);
         }
         self.receiver.note_clocks(router.clock.reading(), router.now());
         self.receiver.tick(router.now());
-        self.coordinator.set_grace(router.grace());
-        let queueing = router.lateness.queueing;
-        self.congestion.advance(queueing, self.coordinator.running(), router.now());
         if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
             self.lifetime_check.tick(map, slots, router);
         }
         if self.coordinator.deadline().is_some_and(|due| due <= router.now()) {
-            self.coordinator.tick(&mut router.clock);
+            self.sweep(router);
         }
+    }
+
+    #[inline(never)]
+    fn sweep(&mut self, router: &mut Router) {
+        let (queueing, millis) =
+            (router.lateness.queueing, |ms: u16| Duration::from_millis(ms.into()));
+        self.coordinator.set_link_wait(LinkWait {
+            mean: queueing.is_current.then_some(millis(queueing.delay_ms)),
+            agreed: millis(queueing.lateness_ms),
+            samples: queueing.samples,
+            utilization: self.utilization,
+        });
+        self.coordinator.set_grace(router.grace());
+        self.coordinator.tick(&mut router.clock);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -334,12 +308,11 @@ impl CoordinatorHost {
             .chain(self.publisher.doubts.deadline())
             .chain(self.receiver.deadline())
             .chain(self.coordinator.deadline())
-            .chain(self.congestion.deadline())
             .chain(self.arrivals.first().map(|_| Instant(0)))
             .min()
     }
 
-    /// Passes the coordinator's effects to the router, and starts the requests for which its answers make room.
+    /// Passes the coordinator's effects to the router.
     pub fn route_effects(&mut self, router: &mut Router) {
         self.answer_pending_locates(router);
         while let Some((ticket, request)) = self.publisher.take_startable() {
@@ -349,26 +322,9 @@ impl CoordinatorHost {
         for (ticket, answer) in self.lifetime_check.refusals.drain(..) {
             self.publisher.answer(ticket, answer, Timestamp(0), router);
         }
-        loop {
-            self.coordinator.send_reads(&mut router.clock, |shard| self.local_acks.get(shard));
-            router.post(self.endpoint, self.coordinator.outgoing());
-            self.pass_on_effects(router);
-            if !self.end_waits(router) {
-                return;
-            }
-        }
-    }
-
-    /// Starts or refuses the requests that are done waiting for the congestion window. Says whether any was.
-    fn end_waits(&mut self, router: &mut Router) -> bool {
-        let waiting = self.congestion.waiting();
-        while let Some(verdict) = self.congestion.next_verdict(router.now()) {
-            match verdict {
-                Verdict::Start(ticket, request) => self.start(ticket, request, router),
-                Verdict::Refuse(ticket) => self.refuse(ticket, router),
-            }
-        }
-        self.congestion.waiting() < waiting
+        self.coordinator.send_reads(&mut router.clock, |shard| self.local_acks.get(shard));
+        router.post(self.endpoint, self.coordinator.outgoing());
+        self.pass_on_effects(router);
     }
 
     fn pass_on_effects(&mut self, router: &mut Router) {
@@ -382,7 +338,6 @@ impl CoordinatorHost {
                 coordinator::Effect::Joined(ticket) => router.emit(Effect::Joined(ticket)),
                 coordinator::Effect::Event(event) => router.record(event),
                 coordinator::Effect::Answer { ticket, answer, committed_at } => {
-                    self.congestion.note_answer(ticket);
                     self.publisher.answer(ticket, answer, committed_at, router);
                 }
             }

@@ -215,7 +215,7 @@ impl Worker {
 
     /// Whether requests are waiting because the worker's messages meet queues.
     pub fn is_congested(&self) -> bool {
-        self.ctx.coordinator_host.congestion.waiting() > 0
+        self.ctx.coordinator_host.coordinator.is_congested()
     }
 
     /// A large request whose steps have more bytes than this would now be refused.
@@ -226,20 +226,18 @@ impl Worker {
 
     /// Whether it is worth asking [`Worker::refuses`] about new requests.
     pub fn is_shedding(&self) -> bool {
-        self.is_congested() || self.ctx.coordinator_host.coordinator.is_shedding()
+        self.ctx.coordinator_host.coordinator.is_shedding()
     }
 
     /// Whether the driver should answer `OVERLOADED` to a request for these keys, and spare itself
     /// the cost of making it. Calling it is optional.
     pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
-        let host = &mut self.ctx.coordinator_host;
-        host.refuses_for_congestion(false) || host.coordinator.refuses(keys, is_read, has_time, now)
+        self.ctx.coordinator_host.coordinator.refuses(keys, is_read, has_time, now)
     }
 
-    /// The same for a request that was refused before, which gets only the room that others leave.
+    /// The same for a request that was refused before, which mostly gets the room that others leave.
     pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
-        let host = &mut self.ctx.coordinator_host;
-        host.refuses_for_congestion(true) || host.coordinator.refuses_resent(keys, is_read, now)
+        self.ctx.coordinator_host.coordinator.refuses_resent(keys, is_read, now)
     }
 
     /// How much longer than usual a reply is awaited, because the whole cluster is late.

@@ -1,6 +1,6 @@
 //! One coordinator's limit on its work in flight to one resource.
 //!
-//! The resource sets the limit, by the [`Pressure`](tallyport_model::Pressure) that it reports: every
+//! The resource sets the limit, by the [`Pressure`] that it reports: every
 //! coordinator's *share* is `pressure ^ -8`. That is 256 requests when the delay is half of its
 //! target, one request at the target, and one request for a sixtieth of the time at 1.7 times the
 //! target. So any capacity and any number of coordinators settle at nearly the same delay, all
@@ -13,11 +13,11 @@
 
 use std::time::Duration;
 
-use tallyport_model::Instant;
+use tallyport_model::{Instant, Pressure};
 
 use crate::Tuning;
 
-const MIN_LIMIT: f32 = 1.0 / 64.0;
+pub const MIN_LIMIT: f32 = 1.0 / 64.0;
 /// A window grows to no more than this many times what is in flight, which bounds a sudden burst.
 const HEADROOM: f32 = 3.0;
 /// The average of the work in flight is taken over about this many requests.
@@ -29,41 +29,63 @@ const MIN_GAIN: f32 = 0.1;
 /// Reports that come together are taken together, as long as a round trip still has this many steps.
 const STEPS_PER_ROUND_TRIP: f32 = 8.0;
 
+/// How the windows of one class may move.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    /// The limit that a window keeps while it is idle.
+    initial: f32,
+    most: f32,
+    /// What a window does not need fades away in this time.
+    fade_micros: f32,
+}
+
+impl Bounds {
+    pub fn new(initial: usize, tuning: &Tuning) -> Bounds {
+        Bounds {
+            initial: initial.clamp(1, tuning.max_window) as f32,
+            most: tuning.max_window as f32,
+            fade_micros: tuning.resend_timeout.as_micros() as f32,
+        }
+    }
+}
+
+#[derive(Clone)]
 pub struct Window {
     /// It counts requests, or bytes if the limit is fixed.
-    in_flight: usize,
+    in_flight: u32,
     limit: f32,
-    initial: f32,
     /// How much has lately been in flight as a request started.
     usage: f32,
     /// It is 1 if all recent reports have called for growth, and -1 if all for the opposite.
     trend: f32,
-    adjusted: Instant,
+    /// When it last moved, in microseconds that wrap round.
+    adjusted: u32,
+    /// While it is *at rest*, a report of less pressure than this would not move it. Otherwise this is zero.
+    rest_pressure: u16,
 }
 
 impl Window {
-    pub fn new(initial: usize, tuning: &Tuning) -> Window {
-        Window { trend: 1.0, ..Window::fixed(initial.clamp(1, tuning.max_window)) }
+    pub fn new(bounds: &Bounds) -> Window {
+        Window { trend: 1.0, ..Window::fixed(bounds.initial) }
     }
 
-    pub fn fixed(limit: usize) -> Window {
-        let limit = limit as f32;
-        Window { in_flight: 0, limit, initial: limit, usage: 1.0, trend: 0.0, adjusted: Instant(0) }
+    pub fn fixed(limit: f32) -> Window {
+        Window { in_flight: 0, limit, usage: 1.0, trend: 0.0, adjusted: 0, rest_pressure: 0 }
     }
 
-    pub fn unlimited() -> Window {
-        Window { limit: f32::INFINITY, ..Window::fixed(0) }
-    }
-
-    /// Sets the limit that it keeps while it is idle. One that is at the old limit takes the new.
-    pub fn set_initial(&mut self, initial: usize, tuning: &Tuning) {
-        let initial = initial.clamp(1, tuning.max_window) as f32;
-        if self.limit == std::mem::replace(&mut self.initial, initial) {
-            self.limit = initial;
+    /// One that is at the old initial limit takes the new.
+    pub fn change_bounds(&mut self, old: &Bounds, new: &Bounds) {
+        if self.limit == old.initial && old.initial != new.initial {
+            (self.limit, self.rest_pressure) = (new.initial, 0);
         }
     }
 
-    pub fn in_flight(&self) -> usize {
+    /// Changes the limit of a window that follows no pressure.
+    pub fn set_limit(&mut self, limit: f32) {
+        self.limit = limit;
+    }
+
+    pub fn in_flight(&self) -> u32 {
         self.in_flight
     }
 
@@ -72,18 +94,17 @@ impl Window {
     }
 
     /// Work that is larger than the limit goes alone.
-    #[inline]
-    pub fn has_room(&self, cost: usize) -> bool {
-        self.in_flight == 0 || float(self.in_flight + cost - 1) < self.limit
+    #[inline(always)]
+    pub fn has_room(&self, cost: u32) -> bool {
+        self.in_flight == 0 || ((self.in_flight + (cost - 1)) as f32) < self.limit
     }
 
     /// How many requests must end before it has room for another.
     #[inline]
-    pub fn excess(&self) -> usize {
-        if self.has_room(1) {
-            0
-        } else {
-            (self.in_flight + 1).saturating_sub(self.limit.ceil() as usize).max(1)
+    pub fn excess(&self) -> u32 {
+        match self.has_room(1) {
+            true => 0,
+            false => (self.in_flight + 1).saturating_sub(self.limit.ceil() as u32).max(1),
         }
     }
 
@@ -94,8 +115,8 @@ impl Window {
     }
 
     /// Whether every recent report has let it grow, and it can.
-    pub fn is_growing(&self, tuning: &Tuning) -> bool {
-        self.trend > 1.0 - MIN_GAIN && self.limit < tuning.max_window as f32
+    pub fn is_growing(&self, bounds: &Bounds) -> bool {
+        self.trend > 1.0 - MIN_GAIN && self.limit < bounds.most
     }
 
     /// How many times over the limit is in use.
@@ -103,31 +124,41 @@ impl Window {
         self.in_flight as f32 / self.limit
     }
 
-    #[inline]
-    pub fn acquire(&mut self, cost: usize) {
+    #[inline(always)]
+    pub fn acquire(&mut self, cost: u32) {
         self.in_flight += cost;
-        self.usage += (float(self.in_flight) - self.usage) / USAGE_SAMPLES;
+        self.usage += (self.in_flight as f32 - self.usage) / USAGE_SAMPLES;
     }
 
-    #[inline]
-    pub fn release(&mut self, cost: usize) {
+    #[inline(always)]
+    pub fn release(&mut self, cost: u32) {
         self.in_flight -= cost;
+    }
+
+    /// Whether it is as small as it starts and is little used, and this pressure would leave it so.
+    #[inline(always)]
+    pub fn stays_at_rest(&self, pressure: Pressure) -> bool {
+        pressure.0 < self.rest_pressure && HEADROOM * self.usage <= self.limit
     }
 
     /// Moves towards the share for this pressure, by so many requests' part of a round trip's change.
     #[inline]
-    pub fn adjust(&mut self, pressure: f32, requests: u32, tuning: &Tuning, now: Instant) {
-        let elapsed = now.0.saturating_sub(std::mem::replace(&mut self.adjusted, now).0);
+    pub fn adjust(&mut self, pressure: f32, requests: u32, bounds: &Bounds, now: Instant) {
+        let micros = (now.0 / 1000) as u32;
+        let elapsed = micros.wrapping_sub(std::mem::replace(&mut self.adjusted, micros));
         // What is not needed fades, or a surge would begin with the windows of the last one.
-        let kept = 1.0 - (elapsed as i64 as f32 / nanos(tuning.resend_timeout)).min(1.0);
-        let needed = (HEADROOM * self.usage).max(self.initial);
-        let ceiling =
-            (needed + (self.limit - needed).max(0.0) * kept).min(float(tuning.max_window));
+        let kept = 1.0 - (elapsed as f32 / bounds.fade_micros).min(1.0);
+        let needed = (HEADROOM * self.usage).max(bounds.initial);
+        let ceiling = (needed + (self.limit - needed).max(0.0) * kept).min(bounds.most);
         let fourth = (pressure * pressure) * (pressure * pressure);
+        self.rest_pressure = 0;
         if ceiling <= self.limit && fourth * fourth * self.limit < 1.0 {
             // It is below its share, and as large as is needed. That is so until the shard is busy.
             self.limit = ceiling;
             self.follow_trend(1.0, requests as f32);
+            if ceiling < bounds.initial + 1.0 && self.trend > 1.0 - MIN_GAIN / 2.0 {
+                self.rest_pressure = (100.0 / ceiling.sqrt().sqrt().sqrt()) as u16;
+            }
         } else {
             self.move_towards_share(pressure, requests, ceiling);
         }
@@ -176,28 +207,12 @@ impl Window {
         if excess > 2.0 { 1.0 } else { (agreement * agreement).max(least).min(1.0) }
     }
 
-    /// Gives a window that is otherwise unlimited the least limit, or takes that away.
-    pub fn set_throttled(&mut self, is_throttled: bool) {
-        self.limit = if is_throttled { MIN_LIMIT } else { f32::INFINITY };
-    }
-
     /// If one request costs more than the limit, and it took `latency`, then this long with none in
     /// flight brings the average down to the limit.
-    pub fn pause_after(&self, cost: usize, latency: Duration) -> Option<Duration> {
+    pub fn pause_after(&self, cost: u32, latency: Duration) -> Option<Duration> {
         let excess = cost as f32 / self.limit - 1.0;
         (excess > 0.0).then(|| latency.mul_f32(excess))
     }
-}
-
-/// A signed number is converted in one instruction.
-#[inline]
-fn float(count: usize) -> f32 {
-    count as i64 as f32
-}
-
-#[inline]
-pub fn nanos(time: Duration) -> f32 {
-    time.as_nanos() as i64 as f32
 }
 
 #[cfg(test)]
@@ -212,8 +227,8 @@ mod tests {
     /// serves `capacity` requests a millisecond. Returns the share of that capacity that was used, and
     /// the mean wait in milliseconds, in the last ten seconds of a minute.
     fn saturate(coordinators: usize, capacity: usize, distance: u64) -> (f32, f32) {
-        let tuning = Tuning::default();
-        let mut windows: Vec<_> = (0..coordinators).map(|_| (Window::new(8, &tuning), 0)).collect();
+        let bounds = Bounds::new(8, &Tuning::default());
+        let mut windows: Vec<_> = (0..coordinators).map(|_| (Window::new(&bounds), 0)).collect();
         let (mut queue, mut replies) = (VecDeque::<(usize, u64)>::new(), VecDeque::new());
         let (mut served, mut waited) = (0, 0);
         for now in 0..60_000_u64 {
@@ -225,7 +240,7 @@ mod tests {
             }
             while let Some((_, sender, sent, wait)) = replies.pop_front_if(|it| it.0 <= now) {
                 let (window, paused_until): &mut (Window, u64) = &mut windows[sender];
-                window.adjust(wait as f32 / TARGET_MS, 1, &tuning, Instant(now * 1_000_000));
+                window.adjust(wait as f32 / TARGET_MS, 1, &bounds, Instant(now * 1_000_000));
                 let pause = window.pause_after(1, Duration::from_millis((now - sent).min(100)));
                 window.release(1);
                 *paused_until = now + pause.unwrap_or_default().as_millis() as u64;

@@ -9,7 +9,7 @@ use tallyport_model::{
     request_stage::{RequestStage, StageTimer},
 };
 
-use super::admit::CallAdmission;
+use super::{admit::CallAdmission, submit::Arrival};
 use crate::{Tuning, tasks::Task};
 
 /// A call's index, and its serial number, which tells it from a later call at the same index.
@@ -34,6 +34,7 @@ pub(super) struct Call {
     /// See [`Coordinator::revoke`](super::Coordinator::revoke).
     pub is_revoked: bool,
     pub is_to_poll: bool,
+    pub is_listed_as_quiet: bool,
     pub is_joining_wave: bool,
     pub timer: StageTimer,
     pub rare: Option<Box<Rare>>,
@@ -54,22 +55,24 @@ pub(super) struct Rare {
 
 impl Call {
     #[inline(always)]
-    pub fn new(serial: u64, ticket: Ticket, submitted: Instant, task: Task, now: Instant) -> Call {
+    pub fn new(serial: u64, arrival: Arrival, task: Task, now: Instant) -> Call {
+        let Arrival { ticket, submitted, terms } = arrival;
         Call {
             serial,
             ticket,
             submitted,
             task,
             current: None,
-            admission: CallAdmission::default(),
+            admission: CallAdmission::new(terms),
             listed_as: None,
             quiet_until: Instant(0),
             awaits_leader: None,
             locked_on: None,
             is_revoked: false,
             is_to_poll: false,
+            is_listed_as_quiet: false,
             is_joining_wave: false,
-            timer: StageTimer::start(RequestStage::Admission, now),
+            timer: StageTimer::start(RequestStage::Admission, terms.waited_since(now)),
             rare: None,
         }
     }
@@ -83,8 +86,8 @@ impl Call {
         self.rare.as_ref().map_or(&[], |rare| &rare.copies)
     }
 
-    /// Its first messages are about to leave. If it is an ordinary read or write, none can be overdue before
-    /// its shard would be pinged, and however slow its shards are, it has a quarter of its time.
+    /// Its first messages are about to leave. If it is an ordinary read or write, none is sent again before
+    /// its timeout or a change of leader, and however slow its shards are, it has a quarter of its time.
     #[inline]
     pub fn begin_quiet(&mut self, tuning: &Tuning, now: Instant) {
         let is_ordinary = match &self.task {
@@ -95,8 +98,8 @@ impl Call {
         let is_quiet = is_ordinary && !self.admission.is_unusual() && !self.is_revoked;
         let nanos = |time: std::time::Duration| time.as_nanos() as u64;
         // mutant: quiet_ends
-        let until =
-            (now.0 + nanos(tuning.ping_delay)).min(self.submitted.0 + nanos(tuning.deadline) / 4);
+        let until = (now.0 + nanos(tuning.resend_timeout))
+            .min(self.submitted.0 + nanos(tuning.deadline) / 4);
         self.quiet_until = Instant(if is_quiet { until } else { 0 });
     }
 

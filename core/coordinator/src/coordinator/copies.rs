@@ -4,10 +4,10 @@ use std::{collections::hash_map::Entry, num::NonZeroU64};
 
 use tallyport_model::{
     Clock, Instant, coverage,
-    request::{Answer, IdempotencyKey, Ticket},
+    request::{Answer, IdempotencyKey, Request, Ticket},
 };
 
-use super::{Call, Coordinator, call::Rare};
+use super::{Call, Coordinator, call::Rare, submit::Arrival};
 use crate::{
     key_hints::hash_of,
     limits::MAX_BULKY_COPIES,
@@ -25,14 +25,24 @@ pub(super) enum Kinship {
     Apart,
 }
 
+#[inline]
+fn listing_of(key: &IdempotencyKey) -> NonZeroU64 {
+    NonZeroU64::MIN | (hash_of(&key.id) ^ key.fingerprint)
+}
+
 impl Coordinator {
+    pub(super) fn may_have_first_copy(&self, request: &Request) -> bool {
+        matches!(request, Request::Write { idempotency_key: Some(key), .. }
+            if self.by_id.contains_key(&listing_of(key).get()))
+    }
+
     #[inline]
     pub(super) fn look_for_first_copy(
         &mut self,
         key: &IdempotencyKey,
         submitted: Instant,
     ) -> Kinship {
-        let hash = NonZeroU64::MIN | (hash_of(&key.id) ^ key.fingerprint);
+        let hash = listing_of(key);
         let index = match self.by_id.entry(hash.get()) {
             Entry::Vacant(entry) => {
                 entry.insert(self.calls.vacant_key() as u32);
@@ -78,7 +88,8 @@ impl Coordinator {
             OutcomeRequest::for_id(id.clone(), Purpose::Reread, &self.context.routes.slots);
         let task = Task::finalize(OutcomeRequest { fingerprint: Some(fingerprint), ..request });
         (self.joined, self.last_serial) = (self.joined - 1, self.last_serial + 1);
-        let call = Call::new(self.last_serial, ticket, submitted, task, clock.now());
+        let arrival = Arrival { ticket, submitted, terms: Default::default() };
+        let call = Call::new(self.last_serial, arrival, task, clock.now());
         let index = self.calls.insert(Call { rare: Some(Box::new(rare)), ..call });
         self.proceed(index, None, clock);
     }

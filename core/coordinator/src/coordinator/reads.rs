@@ -15,7 +15,7 @@ use tallyport_model::{
 
 use super::{Call, CallId, Coordinator};
 use crate::{
-    admission::Replies,
+    admission::{Class, Replies, micros_since},
     context::TaskContext,
     deadline::Deadline,
     limits::{
@@ -113,7 +113,7 @@ impl Coordinator {
         };
         // mutant: batch_revoked
         if call.is_revoked || read.parts.shards != self.context.routes.shards() {
-            (call.quiet_until, self.next_sweep) = (Instant(0), Instant(0));
+            (call.quiet_until, self.next_look, self.next_sweep) = Default::default();
             return false;
         }
         let Wave { request_id: wave_id, sent_at: now, .. } = self.waves.sent[wave];
@@ -200,21 +200,23 @@ impl Coordinator {
             self.note_unused_follower(wave, shard, now);
         }
         let (at, sent) = (reply.request_id.issued_at, &self.waves.sent[wave]);
-        let latency = now - sent.sent_at;
+        let micros = micros_since(sent.sent_at, now);
         self.context.routes.note_majority(shard, now);
         self.context.note_pressure(pressure, now);
         if reply.members.len() >= PREFETCHED_MEMBERS {
             self.prefetch_members(wave, reply);
         }
 
-        // Each of the shard's two windows hears once of all its replies, and of the permits that they end.
-        let mut replies = [Replies { count: 0, permits: 0, pressure, waited: latency, latency }; 2];
-        let (mut outputs, mut seated) = (reply.outputs, 0);
+        // Each of the shard's windows hears once of all its replies, and of the permits that they end.
+        let mut replies = [Replies { count: 0, permits: 0, pressure, micros, was_locked: false };
+            Class::ALL.len()];
+        let mut outputs = reply.outputs;
         self.waves.enter(wave);
         for Member { number, steps, .. } in reply.members.iter() {
             let reading = (at, outputs.take_first(steps.into()));
-            if self.answer_seat((wave, number), shard, reading, now) {
-                seated += 1;
+            if let Some(class) = self.answer_seat((wave, number), shard, reading, now) {
+                let replies = &mut replies[class as usize];
+                (replies.count, replies.permits) = (replies.count + 1, replies.permits + 1);
             } else {
                 self.give_outputs(
                     (wave, number),
@@ -227,12 +229,9 @@ impl Coordinator {
             }
         }
         self.waves.leave(wave, &mut self.context.ids);
-        let [cold, hot] = &mut replies;
-        (cold.count, cold.permits) = (cold.count + seated, cold.permits + seated);
-        for (replies, is_hot) in [(cold, false), (hot, true)] {
+        for (replies, class) in replies.into_iter().zip(Class::ALL) {
             if replies.count > 0 {
-                let limiter = self.admission.shard(shard, is_hot);
-                self.admission.note_replies(limiter, replies, &self.context.tuning, now);
+                self.admission.note_replies((class, shard), replies, &self.context.tuning, now);
             }
         }
     }
@@ -258,7 +257,7 @@ impl Coordinator {
         shard: GroupId,
         (at, outputs): (Timestamp, OutputsRef),
         expired: Option<UnixMillis>,
-        replies: &mut [Replies; 2],
+        replies: &mut [Replies; Class::ALL.len()],
         clock: &mut Clock,
     ) {
         let Some(index) = self.member(wave, number) else { return };
@@ -267,10 +266,9 @@ impl Coordinator {
         let Some(part) = read.awaited_part(shard) else { return };
         // mutant: batch_lifetimes
         read.accept(part, (at, at), Lifetimes { soonest: None, expired }, Some(outputs));
-        let replies = &mut replies[usize::from(admission.is_hot)];
-        let limiter = self.admission.shard(shard, admission.is_hot);
+        let replies = &mut replies[admission.class as usize];
         replies.count += 1;
-        replies.permits += u32::from(admission.take_permit(limiter).is_some());
+        replies.permits += u32::from(admission.take_permit(shard));
         if read.parts.missing() == 0 {
             self.conclude_read(index, clock);
         }
@@ -350,22 +348,21 @@ impl Coordinator {
         else {
             return false;
         };
-        let latency = now - *sent_at;
+        let micros = micros_since(*sent_at, now);
         self.waves.enter(wave);
-        let is_answered = self.answer_seat((wave, number), shard, (reply.at, outputs), now);
-        if is_answered {
+        let class = self.answer_seat((wave, number), shard, (reply.at, outputs), now);
+        if let Some(class) = class {
             clock.observe(reply.at);
             self.context.routes.note_majority(shard, now);
             self.context.note_pressure(pressure, now);
-            let replies = Replies { count: 1, permits: 1, pressure, waited: latency, latency };
-            let limiter = self.admission.shard(shard, false);
-            self.admission.note_replies(limiter, &replies, &self.context.tuning, now);
+            let replies = Replies { count: 1, permits: 1, pressure, micros, was_locked: false };
+            self.admission.note_replies((class, shard), replies, &self.context.tuning, now);
             if reply.required_ack.is_none() {
                 self.note_unused_follower(wave, shard, now);
             }
         }
         self.waves.leave(wave, &mut self.context.ids);
-        is_answered
+        class.is_some()
     }
 
     /// A leader has made a round. If a follower was asked for that very purpose, it is of no use.

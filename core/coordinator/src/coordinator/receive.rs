@@ -122,7 +122,7 @@ impl Coordinator {
             &mut self.context;
         match message {
             ToCoordinator::Hot { key, heat: rate, rank, is_settled } => {
-                self.admission.note_key(&key, false, tuning, now);
+                self.admission.note_key(&key, false, now);
                 if rate > 0 {
                     hot_keys.note(key, rate, now, tuning.hot_key_ttl);
                     hot_keys.note_rank(shard, rank, is_settled);

@@ -12,11 +12,14 @@ use tallyport_model::{
     step::{OutputsRef, Steps},
 };
 
-use super::{Call, Coordinator, reads::is_batchable};
+use super::{
+    Call, Coordinator,
+    reads::is_batchable,
+    submit::{Arrival, Terms},
+};
 use crate::{
     Effect,
-    admission::Permit,
-    deadline::Deadline,
+    admission::{Class, GateId, micros_since},
     request_ids::Owner,
     tasks::{Task, read::Read},
     waves::{Seat, SeatedRead},
@@ -24,19 +27,19 @@ use crate::{
 
 impl Coordinator {
     /// The only shard of these steps, if they can be read in a batch that leaves in this turn. It then has
-    /// that shard's permit.
+    /// its permits. If it `is_cleared`, its gates have been found to let it pass.
     #[inline]
     pub(super) fn admit_to_seat(
         &mut self,
         steps: &Steps,
-        submitted: Instant,
+        arrival: &Arrival,
+        is_cleared: bool,
         now: Instant,
     ) -> Option<GroupId> {
         let (routes, tuning) = (&self.context.routes, &self.context.tuning);
         // It must have time to be given a call, if its reply is late.
-        let has_time = !Deadline::after(submitted, tuning).has_passed(now + tuning.ping_delay);
-        if !(self.batches_reads && is_batchable(steps.view()) && has_time && self.has_memory_for(0))
-        {
+        let has_time = self.may_start(arrival, 0, now + tuning.resend_timeout);
+        if !(self.batches_reads && is_batchable(steps.view()) && has_time) {
             return None;
         }
         let (mut slots, mut shard) = (steps.iter().map(|step| step.slot()), None);
@@ -46,17 +49,46 @@ impl Coordinator {
             *shard.get_or_insert(owner) == owner && !self.admission.may_be_hot(slot, true)
         });
         let shard = shard.filter(|&shard| is_lone && routes.leader(shard).is_some())?;
-        self.admission.try_acquire(self.admission.shard(shard, false)).then_some(shard)
+        let gate = GateId::Shard(arrival.terms.class(), shard);
+        (is_cleared || self.admission.is_open(gate)).then(|| self.admission.acquire(gate, 1))?;
+        Some(shard)
     }
 
     #[inline]
-    pub(super) fn seat(&mut self, read: SeatedRead) {
+    pub(super) fn seat(
+        &mut self,
+        arrival: Arrival,
+        steps: Steps,
+        shard: GroupId,
+        is_merged: bool,
+        now: Instant,
+    ) {
         CpuCost::CoordinatorPoll.count();
-        self.waves.joining.push(Seat::Read(read));
+        let Arrival { ticket, submitted, terms } = arrival;
+        let (class, is_pipelined) = (terms.class(), terms.is_pipelined);
+        let has_worker_permit = self.admission.needs_worker_permit(class);
+        if has_worker_permit {
+            self.admission.acquire(GateId::Worker, 1);
+        }
+        let waited_micros =
+            if terms.has_waited { micros_since(terms.first_waited, now) } else { 0 };
+        self.waves.joining.push(Seat::Read(SeatedRead {
+            ticket,
+            submitted,
+            steps,
+            sent: None,
+            shard,
+            waited_micros,
+            class,
+            has_worker_permit,
+            is_pipelined,
+            is_merged,
+        }));
         self.waves.seated += 1;
     }
 
-    /// Answers the read in this seat, if it is one for this shard. The caller gives its permit back.
+    /// Answers the read in this seat, if it is one for this shard. Returns the class of its
+    /// permit for that shard, which the caller gives back.
     #[inline(always)]
     pub(super) fn answer_seat(
         &mut self,
@@ -64,27 +96,39 @@ impl Coordinator {
         shard: GroupId,
         (at, outputs): (Timestamp, OutputsRef),
         now: Instant,
-    ) -> bool {
+    ) -> Option<Class> {
         let sent = &mut self.waves.sent[wave];
-        let Some(seat) = sent.seats.get_mut(usize::from(number)) else { return false };
-        let Seat::Read(read) = seat else { return false };
+        let seat = sent.seats.get_mut(usize::from(number))?;
+        let Seat::Read(read) = seat else { return None };
         if read.shard != shard || read.steps.len() != outputs.len() {
-            return false;
+            return None;
         }
         let (ticket, age) = (read.ticket, now - read.submitted);
+        let SeatedRead { class, has_worker_permit, waited_micros, .. } = *read;
         *seat = Seat::Empty;
         let sent_at = sent.sent_at;
         self.waves.unseat(wave);
         if self.slow_threshold.is_some_and(|threshold| age >= threshold) {
-            self.report_slow_seat(ticket, sent_at, now);
+            self.report_slow_seat(ticket, waited_micros, sent_at, now);
+        }
+        if has_worker_permit {
+            let micros = micros_since(sent_at, now);
+            self.admission.complete(GateId::Worker, (1, 1), micros, &self.context.tuning, now);
         }
         self.context.answer_read(ticket, at, outputs.to_outputs(), age);
-        true
+        Some(class)
     }
 
     #[cold]
-    fn report_slow_seat(&mut self, ticket: Ticket, sent_at: Instant, now: Instant) {
-        let stages = StageTimer::start(RequestStage::Read, sent_at).times_until(now);
+    fn report_slow_seat(
+        &mut self,
+        ticket: Ticket,
+        waited_micros: u32,
+        sent_at: Instant,
+        now: Instant,
+    ) {
+        let mut stages = StageTimer::start(RequestStage::Read, sent_at).times_until(now);
+        stages.add(RequestStage::Admission, std::time::Duration::from_micros(waited_micros.into()));
         self.context.effects.push(Effect::Slow { ticket, stages });
     }
 
@@ -140,13 +184,17 @@ impl Coordinator {
     }
 
     fn make_call(&mut self, read: SeatedRead, admitted: Instant) -> usize {
-        let SeatedRead { ticket, submitted, steps, shard, is_pipelined, is_merged, .. } = read;
+        let permits = read.permits().collect();
+        let SeatedRead { ticket, submitted, steps, class, is_pipelined, is_merged, .. } = read;
+        let first_waited = Instant(admitted.0.saturating_sub(1000 * u64::from(read.waited_micros)));
+        let (is_low, has_waited) = (class == Class::Low, read.waited_micros > 0);
+        let terms = Terms { is_pipelined, is_low, has_waited, first_waited, lanes_passed: 0 };
         let most = self.context.tuning.max_large_bytes(is_merged);
         let task = Task::Read(Read::new(steps, &self.context.routes.slots, most));
         (self.waves.seated, self.last_serial) = (self.waves.seated - 1, self.last_serial + 1);
-        let mut call = Call::new(self.last_serial, ticket, submitted, task, admitted);
-        call.admission.adopt(Permit::single(self.admission.shard(shard, false)), admitted);
-        call.admission.is_pipelined = is_pipelined;
+        let mut call =
+            Call::new(self.last_serial, Arrival { ticket, submitted, terms }, task, admitted);
+        (call.admission.permits, call.admission.granted) = (permits, admitted);
         call.note_stage(admitted);
         self.calls.insert(call)
     }

@@ -1,4 +1,5 @@
-//! Taking a request, which is answered at once, takes a seat, joins an earlier copy of itself, or becomes a call.
+//! Taking a request, which is answered at once, waits [unopened](super::unopened), takes a seat, joins an
+//! earlier copy of itself, or becomes a call.
 
 use tallyport_model::{
     Clock, Instant, SlotMap, codec,
@@ -8,7 +9,50 @@ use tallyport_model::{
 };
 
 use super::{Call, Coordinator, copies::Kinship};
-use crate::{deadline::Deadline, limits::SMALL_REQUEST, tasks::Task, waves::SeatedRead};
+use crate::{admission::Class, deadline::Deadline, limits::SMALL_REQUEST, tasks::Task};
+
+/// What is known of a request besides its content.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub ticket: Ticket,
+    /// When its deadline began to run.
+    pub submitted: Instant,
+    pub terms: Terms,
+}
+
+/// Where a request stands in the queue's eyes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Terms {
+    pub is_pipelined: bool,
+    pub is_low: bool,
+    /// Whether it has had to wait, and since when.
+    pub has_waited: bool,
+    pub first_waited: Instant,
+    pub lanes_passed: u8,
+}
+
+impl Terms {
+    /// Its class, unless it names a hot key.
+    #[inline]
+    pub fn class(self) -> Class {
+        if self.is_low { Class::Low } else { Class::Cold }
+    }
+
+    /// It has to wait. Returns when it first had to.
+    pub fn first_wait(&mut self, now: Instant) -> Instant {
+        (self.first_waited, self.has_waited) = (self.waited_since(now), true);
+        self.first_waited
+    }
+
+    #[inline]
+    pub fn waited_since(self, now: Instant) -> Instant {
+        if self.has_waited { self.first_waited } else { now }
+    }
+
+    pub fn pass_lane(&mut self) {
+        self.lanes_passed = self.lanes_passed.saturating_add(1);
+    }
+}
 
 impl Coordinator {
     /// Takes a request. Its ticket gets exactly one answer.
@@ -25,41 +69,56 @@ impl Coordinator {
         mut request: Request,
         clock: &mut Clock,
     ) {
-        let (now, mut submitted, mut is_pipelined) = (clock.now(), arrived, false);
-        while let Request::Continuation { begun, is_pipelined: is_so, request: inner, .. } = request
+        let mut arrival = Arrival { ticket, submitted: arrived, terms: Terms::default() };
+        while let Request::Continuation { begun, is_pipelined, is_low_priority, request: inner } =
+            request
         {
-            (submitted, is_pipelined, request) =
-                (submitted.min(begun), is_pipelined || is_so, *inner);
+            (arrival.submitted, request) = (arrival.submitted.min(begun), *inner);
+            arrival.terms.is_pipelined |= is_pipelined;
+            arrival.terms.is_low |= is_low_priority;
         }
+        if self.admission.is_holding_back() {
+            self.take_in_turn(arrival, request, clock);
+            return self.start_admitted(clock);
+        }
+        self.take(arrival, request, false, clock);
+    }
+
+    /// Takes a request while others may be ahead of it.
+    #[inline(never)]
+    pub(super) fn take_in_turn(&mut self, arrival: Arrival, request: Request, clock: &mut Clock) {
+        let (now, is_read) =
+            (clock.now(), matches!(request, Request::Read(_) | Request::MergedRead(_)));
+        let may_wait = steps_of(&request).filter(|_| {
+            bulk_of(&request) == 0
+                && self.context.routes.shards() > 0
+                && self.may_start(&arrival, 0, now)
+                && !self.may_have_first_copy(&request)
+        });
+        match may_wait.map(|steps| self.obstacle_to_opening(&arrival, steps, is_read)) {
+            Some(Some(gate)) => self.hold(arrival, request, gate, now),
+            // Its gates have been looked at, and it may pass them.
+            cleared => self.take(arrival, request, cleared.is_some(), clock),
+        }
+    }
+
+    #[inline(always)]
+    fn take(&mut self, arrival: Arrival, request: Request, is_cleared: bool, clock: &mut Clock) {
         let is_merged = matches!(request, Request::MergedRead(_));
         match request {
             Request::Read(steps) | Request::MergedRead(steps)
-                if let Some(shard) = self.admit_to_seat(&steps, submitted, now) =>
+                if let Some(shard) =
+                    self.admit_to_seat(&steps, &arrival, is_cleared, clock.now()) =>
             {
-                let sent = None;
-                self.seat(SeatedRead {
-                    ticket,
-                    submitted,
-                    steps,
-                    sent,
-                    shard,
-                    is_pipelined,
-                    is_merged,
-                })
+                self.seat(arrival, steps, shard, is_merged, clock.now())
             }
-            other => self.submit_call(ticket, other, (submitted, is_pipelined), clock),
+            other => self.submit_call(arrival, other, clock),
         }
     }
 
     #[inline(never)]
-    fn submit_call(
-        &mut self,
-        ticket: Ticket,
-        mut request: Request,
-        (submitted, is_pipelined): (Instant, bool),
-        clock: &mut Clock,
-    ) {
-        let now = clock.now();
+    fn submit_call(&mut self, arrival: Arrival, mut request: Request, clock: &mut Clock) {
+        let (Arrival { ticket, submitted, .. }, now) = (arrival, clock.now());
         if steps_of(&request).is_none() || self.context.routes.shards() == 0 {
             let Some(other) = self.answer_if_no_task_is_needed(ticket, request, now) else {
                 return;
@@ -67,8 +126,7 @@ impl Coordinator {
             request = other;
         }
         let bulk = bulk_of(&request);
-        let is_late = Deadline::after(submitted, &self.context.tuning).has_passed(now);
-        if is_late || !self.has_memory_for(bulk) {
+        if !self.may_start(&arrival, bulk, now) {
             return self.context.answer_at_once(ticket, Answer::Overloaded);
         }
         let listed_as = match &request {
@@ -89,13 +147,15 @@ impl Coordinator {
         self.last_serial += 1;
         let entry = self.calls.vacant_entry();
         let (index, task) = (entry.key(), Task::new(request, &self.context, now));
-        let call = entry.insert(Call::new(self.last_serial, ticket, submitted, task, now));
-        (call.listed_as, call.admission.is_pipelined) = (listed_as, is_pipelined);
+        entry.insert(Call::new(self.last_serial, arrival, task, now)).listed_as = listed_as;
         match is_unusual {
             true => self.start_unusual(index, bulk, clock),
             false => self.start(index, clock),
         }
-        self.start_admitted(clock);
+        // One that has come from the queue is among those that are being started.
+        if arrival.terms.lanes_passed == 0 {
+            self.start_admitted(clock);
+        }
     }
 
     /// Such a request is worth naming in the log, if its thread should fail or stall.
@@ -153,13 +213,15 @@ impl Coordinator {
         }
     }
 
-    /// The queues and the copies have caps of their own, so that they shut out nobody else.
+    /// Whether a request has time left, and the worker has memory for it. The queue and the copies have
+    /// caps of their own, so that they shut out nobody else.
     #[inline]
-    pub(super) fn has_memory_for(&self, bulk: usize) -> bool {
+    pub(super) fn may_start(&self, arrival: &Arrival, bulk: usize, now: Instant) -> bool {
         let tuning = &self.context.tuning;
         let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
+        let is_late = Deadline::after(arrival.submitted, tuning).has_passed(now);
         // mutant: cap_requests
-        !too_large && self.running() < tuning.max_requests
+        !too_large && !is_late && (self.running() < tuning.max_requests || arrival.terms.has_waited)
     }
 }
 

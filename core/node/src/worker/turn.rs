@@ -192,7 +192,7 @@ impl Worker {
         self.catch_up_clock(ended);
         self.pressure_meter.end_turn(began, ended);
         let utilization = self.pressure_meter.utilization();
-        self.ctx.coordinator_host.congestion.utilization = utilization;
+        self.ctx.coordinator_host.utilization = utilization;
         self.ctx.busy_share = self.pressure_meter.busy_share();
         let queueing = self.ctx.router.lateness.queueing;
         self.ctx.metrics_sampler.note_turn(began, ended, queueing.delay_ms);
