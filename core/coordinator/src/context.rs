@@ -52,10 +52,12 @@ pub struct TaskContext {
 
 impl TaskContext {
     pub fn new(incarnation: u64, tuning: Tuning) -> TaskContext {
+        let mut routes = Routes::default();
+        routes.max_nodes_for_remote_acks = tuning.max_nodes_for_remote_acks;
         TaskContext {
             bearable_commit: tuning.reply_timeout / COMMITS_PER_REPLY,
             tuning,
-            routes: Routes::default(),
+            routes,
             hot_keys: HotKeys::default(),
             recent_attempts: RecentAttempts::default(),
             check_budget: CheckBudget::default(),
@@ -120,7 +122,7 @@ impl TaskContext {
         now: Instant,
     ) -> Deadline {
         let is_slow = |part: &Part| self.routes.may_be_slow(part.shard, self.bearable_commit, now);
-        if !is_large && !parts.iter().any(is_slow) {
+        if !(is_large || self.routes.may_any_be_slow(now) && parts.iter().any(is_slow)) {
             return deadline;
         }
         deadline.sooner_by(self.extra_time_for(parts, is_large, now))
@@ -157,22 +159,22 @@ impl TaskContext {
     /// Sends a shard a flat message, all of which need rights.
     #[inline]
     pub fn ask(&mut self, shard: GroupId, message: &impl Encode, now: Instant) -> Option<Sent> {
-        let (to, sent) = self.routes.address(shard, now)?;
+        let to = self.routes.address(shard, now)?;
         // mutant: revoked_asks_nobody
         if !self.is_revoked {
             self.outgoing.push(to, message);
         }
-        Some(sent)
+        Some(self.routes.sent(now))
     }
 
     /// Sends a shard any other message.
     #[inline(never)]
     pub fn send(&mut self, shard: GroupId, message: ToShard, now: Instant) -> Option<Sent> {
-        let (to, sent) = self.routes.address(shard, now)?;
+        let to = self.routes.address(shard, now)?;
         if !(self.is_revoked && message.needs_rights()) {
             self.outgoing.push(to, &message);
         }
-        Some(sent)
+        Some(self.routes.sent(now))
     }
 
     /// Takes back [`TaskContext::spare_outputs`].
@@ -200,7 +202,7 @@ impl TaskContext {
         now: Instant,
     ) -> Option<Sent> {
         let sent = sent.filter(|&sent| !self.routes.leader_changed_since(shard, sent));
-        sent.and_then(|_| Some(self.routes.address(shard, now)?.1))
+        sent.and_then(|_| self.routes.address(shard, now)).map(|_| self.routes.sent(now))
     }
 
     /// Whether a message has yet to be sent, or will probably never be answered.
@@ -235,10 +237,10 @@ impl TaskContext {
         self.answer(ticket, answer, Timestamp(0));
     }
 
-    /// As [`TaskContext::answer`], for a read that has its snapshot, this long after it came.
+    /// As [`TaskContext::answer`], for a read that has its snapshot, so many microseconds after it came.
     #[inline(always)]
-    pub fn answer_read(&mut self, ticket: Ticket, at: Timestamp, outputs: Outputs, age: Duration) {
-        self.counters.read_latency.record(age);
+    pub fn answer_read(&mut self, ticket: Ticket, at: Timestamp, outputs: Outputs, micros: u32) {
+        self.counters.read_latency.record_micros(micros.into());
         self.counters.snapshots += 1;
         self.counters.values_read += outputs.len() as u64;
         let (answer, committed_at) = (Answer::Snapshot { at, outputs }, Timestamp(0));

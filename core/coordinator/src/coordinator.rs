@@ -1,5 +1,5 @@
 //! The requests in flight. Each is a *call*, which is admitted, driven by replies and by time, and
-//! answered. Only a simple read of one shard makes do with a [seat](seats).
+//! answered. Only a simple read makes do with a [seat](seats).
 //!
 //! Every ticket gets exactly one answer, by its request's deadline. The coordinator routes replies
 //! and runs the timers, and the call's [`Task`] knows the protocol.
@@ -45,7 +45,7 @@ use crate::{
     guard_check::Racers,
     progress::Progress,
     request_ids::Owner,
-    tasks::Task,
+    tasks::{Task, write::SpareWrites},
     waves::{Batches, Waves},
 };
 
@@ -53,6 +53,7 @@ use crate::{
 pub struct Coordinator {
     context: TaskContext,
     calls: Slab<Call>,
+    spare_writes: SpareWrites,
     waves: Waves,
     batches: Batches,
     batches_reads: bool,
@@ -78,8 +79,8 @@ pub struct Coordinator {
     bulk: usize,
     last_serial: u64,
     shedding: SheddingLog,
-    /// A call that takes this long reports its time by stage.
-    slow_threshold: Option<Duration>,
+    /// A request that takes so many microseconds reports its time by stage.
+    slow_micros: u32,
     next_sweep: Instant,
 }
 
@@ -90,6 +91,7 @@ impl Coordinator {
             admission: Admission::new(&tuning),
             context: TaskContext::new(incarnation, tuning),
             calls: Slab::new(),
+            spare_writes: SpareWrites::default(),
             waves: Waves::default(),
             batches: Batches::default(),
             batches_reads: false,
@@ -107,7 +109,7 @@ impl Coordinator {
             bulk: 0,
             last_serial: 0,
             shedding: SheddingLog::default(),
-            slow_threshold: None,
+            slow_micros: u32::MAX,
             next_sweep: Instant(0),
         }
     }
@@ -120,7 +122,6 @@ impl Coordinator {
         }
         let shards = directory.slots().shard_count();
         self.admission.set_shards(shards);
-        self.batches.set_shards(shards);
         self.awaiting_leader.resize(shards.into(), Vec::new());
         // The next sweep lets each call divide its request anew.
         if shards > self.context.routes.shards() {
@@ -201,7 +202,11 @@ impl Coordinator {
         routes.sweep(now, tuning, outgoing);
         recent_attempts.trim(routes, tuning, now);
         let has_changed = routes.take_change();
-        let patience = if has_changed { Duration::ZERO } else { tuning.resend_timeout };
+        let patience = tuning.resend_timeout;
+        // mutant: new_leader_unseats
+        if has_changed {
+            self.unseat_misdirected();
+        }
         // mutant: late_seats_get_calls
         if let Some(latest) = now.0.checked_sub(patience.as_nanos() as u64) {
             self.unseat_sent_by(Instant(latest));
@@ -285,7 +290,7 @@ impl Coordinator {
         {
             return None;
         }
-        if routine { routes.guess(shard) } else { Some(routes.address(shard, clock.now())?.0) }
+        if routine { routes.guess(shard) } else { routes.address(shard, clock.now()) }
     }
 
     /// The shard's leader, if it has been heard from lately. If not, it is pinged.
@@ -487,6 +492,7 @@ impl Coordinator {
         let call = &mut self.calls[index];
         if call.awaits_leader.replace(shard) != Some(shard) {
             self.awaiting_leader[usize::from(shard.0)].push((index, call.serial));
+            *self.context.routes.is_awaited(shard) = true;
         }
     }
 
@@ -553,7 +559,9 @@ impl Coordinator {
             true => self.finish_unusual(index, answer, committed_at, clock),
             false => self.context.answer(ticket, answer, committed_at),
         }
-        self.calls.remove(index);
+        if let Task::Write(write) = self.calls.remove(index).task {
+            self.spare_writes.keep(write);
+        }
     }
 
     /// A call that is no read is about to be answered. Returns the time of its commit, or else zero.

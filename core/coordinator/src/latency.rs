@@ -31,7 +31,11 @@ impl Latency {
     /// Adds a duration.
     #[inline]
     pub fn record(&mut self, latency: Duration) {
-        let micros = latency.as_micros() as u64;
+        self.record_micros(latency.as_micros() as u64);
+    }
+
+    #[inline(always)]
+    pub(crate) fn record_micros(&mut self, micros: u64) {
         self.total_micros += micros;
         self.counts[bucket_of(micros)] += 1;
     }
@@ -42,6 +46,7 @@ impl Latency {
     }
 }
 
+#[inline(always)]
 fn bucket_of(micros: u64) -> usize {
     let micros = micros.max(1 << FIRST_DOUBLING);
     let doubling = micros.ilog2();

@@ -12,6 +12,8 @@ use tallyport_model::Threshold;
 pub const SMALL_REQUEST: usize = 4 << 10;
 /// No more copies of a large request may join its call, since each is given its own outputs.
 pub const MAX_BULKY_COPIES: usize = 8;
+/// A request of more steps than this is first looked through for a second shard.
+pub const FEW_STEPS: u32 = 16;
 /// The size of the cluster changes the first windows by at most this factor.
 pub const MAX_INITIAL_SCALE: f32 = 4.0;
 /// No request weighs more than this at a gate. It would go alone, and earn the longest pause, anyway.
@@ -29,8 +31,8 @@ pub const MAX_SPARE_OUTPUT_BYTES: usize = 4 << 10;
 
 /// A read of more steps than this has messages of its own, which a worker may turn away.
 pub const MAX_BATCHED_STEPS: usize = 64;
-/// The members of a smaller batch are not worth fetching ahead.
-pub const PREFETCHED_MEMBERS: usize = 4;
+/// A read of several shards has a seat if it has no more steps than this, each of which has a bit.
+pub const MAX_SPREAD_STEPS: usize = u16::BITS as usize;
 /// A wave has at most this many reads, which keeps its messages small.
 pub const MAX_WAVE_READS: usize = 256;
 /// After the leader's reply, an ack is awaited for as long again as that took, and at least this.
@@ -38,6 +40,8 @@ pub const MIN_ACK_TIMEOUT: Duration = Duration::from_millis(10);
 /// So many finished waves are kept for their memory, and so many batches.
 pub const MAX_SPARE_WAVES: usize = 16;
 pub const MAX_SPARE_BATCHES: usize = 256;
+/// The same for the reads of several shards, and for writes. Only small ones are kept.
+pub const MAX_SPARE_REQUESTS: usize = 64;
 /// What an emptied batch may keep.
 pub const MAX_SPARE_BATCH_BYTES: usize = 16 << 10;
 /// How long a follower that has failed a read is passed over.

@@ -13,7 +13,10 @@ use tallyport_model::{
     },
 };
 
-use crate::routes::Sent;
+use crate::{
+    limits::{FEW_STEPS, MAX_SPARE_OUTPUT_BYTES, SMALL_REQUEST},
+    routes::Sent,
+};
 
 /// What a request asks of one shard, and how far that has come.
 #[derive(Clone, Copy)]
@@ -98,14 +101,17 @@ impl Part {
 }
 
 /// A request's parts, in the order in which its steps first name their shards.
+#[derive(Default)]
 pub struct Parts {
-    list: SmallVec<[Part; 1]>,
+    list: Vec<Part>,
+    /// The part of each run of steps that have one slot, and where that lay. It is kept for its memory.
+    runs: Vec<(u16, Span)>,
     /// The flat steps of each part in turn.
     steps: Vec<u8>,
     summary: Summary,
     /// The outputs of each part that has answered, in the order of their coming.
     outputs: Outputs,
-    /// For each answered step, the part that it went to. It is empty if they all went to the first.
+    /// For each answered step, the part that it went to. It may be empty if they all went to the first.
     order: Vec<u16>,
     /// How many parts have outputs.
     answered_parts: u16,
@@ -132,78 +138,98 @@ impl DerefMut for Parts {
 }
 
 impl Parts {
-    #[inline]
     pub fn divide(steps: Steps, slots: &SlotMap) -> Parts {
-        let (summary, mut rest) = (steps.summary(), steps.iter());
-        let first = rest.next().map(|step| Part {
-            steps: Span::of(0, steps.as_bytes().len()),
-            summary,
-            ..Part::new(slots.owner(step.slot()), step.slot())
-        });
-        let only = first.filter(|first| {
-            rest.all(|step| step.slot() == first.slot || slots.owner(step.slot()) == first.shard)
-        });
-        let mut parts = Parts {
-            list: only.map_or_else(SmallVec::new, |part| SmallVec::from_buf([part])),
-            steps: steps.into_bytes(),
-            summary,
-            outputs: Outputs::new(),
-            order: Vec::new(),
-            answered_parts: 0,
-            shards: slots.shard_count(),
-            is_outdated: false,
-        };
-        if only.is_none() {
-            parts.group(slots);
-        }
-        if summary.traits.intersects(Traits::KEYSPACE) {
-            parts.is_outdated = slots.formed_with() < slots.shard_count() && parts.miscounts();
-        }
+        let mut parts = Parts::default();
+        parts.refill(steps, slots);
         parts
     }
 
-    /// Makes the parts of a request for several shards, and brings the steps of each together.
+    /// Makes these the parts of another request. They keep their buffers.
     #[inline(never)]
-    fn group(&mut self, slots: &SlotMap) {
-        let mut list: Vec<Part> = Vec::with_capacity(if self.summary.count <= 6 { 4 } else { 8 });
-        let mut order = Vec::with_capacity(self.summary.answered as usize);
-        // The part and the length of each run of steps that have one slot.
-        let mut runs: SmallVec<[(u16, u32); 16]> = SmallVec::new();
-        let mut steps = self.all_steps().iter().peekable();
-        while let Some(first) = steps.peek() {
-            let (slot, mut length) = (first.slot(), 0);
-            let shard = slots.owner(slot);
-            let index = list.iter().position(|part| part.shard == shard).unwrap_or_else(|| {
-                list.push(Part::new(shard, slot));
-                list.len() - 1
-            });
-            let part = &mut list[index];
-            while let Some(step) = steps.next_if(|step| step.slot() == slot) {
-                part.summary.add(step);
-                length += step.as_bytes().len() as u32;
-                if step.answered() {
-                    order.push(index as u16);
-                }
-            }
-            part.steps.end += length;
-            runs.push((index as u16, length));
+    pub fn refill(&mut self, steps: Steps, slots: &SlotMap) {
+        let summary = steps.summary();
+        (self.summary, self.answered_parts, self.shards) = (summary, 0, slots.shard_count());
+        self.list.clear();
+        self.order.clear();
+        self.outputs.clear();
+        let spare = std::mem::replace(&mut self.steps, steps.into_bytes());
+        // Summing many steps up again is worth avoiding, and a rare one would have to be decoded for that.
+        let is_dear = summary.count > FEW_STEPS || summary.traits.intersects(Traits::RARE);
+        match is_dear.then(|| self.only_part(slots)).flatten() {
+            Some(part) => self.list.push(part),
+            None => self.group(slots, spare),
         }
+        self.is_outdated = summary.traits.intersects(Traits::KEYSPACE)
+            && slots.formed_with() < slots.shard_count()
+            && self.miscounts();
+    }
 
-        let (is_grouped, mut start) = (runs.len() == list.len(), 0);
-        for Part { steps, .. } in &mut list {
-            let end = start + steps.end;
-            (*steps, start) = (Span { start, end: if is_grouped { end } else { start } }, end);
-        }
-        if !is_grouped {
-            let (mut grouped, mut rest) = (vec![0; self.steps.len()], &self.steps[..]);
-            for (index, length) in runs {
-                let (span, run) = (&mut list[usize::from(index)].steps, length as usize);
-                grouped[span.end as usize..][..run].copy_from_slice(&rest[..run]);
-                (span.end, rest) = (span.end + length, &rest[run..]);
+    #[inline(never)]
+    fn only_part(&self, slots: &SlotMap) -> Option<Part> {
+        let mut rest = self.all_steps().iter().map(|step| step.slot());
+        let first = rest.next()?;
+        let (shard, steps) = (slots.owner(first), Span::of(0, self.steps.len()));
+        rest.all(|slot| slot == first || slots.owner(slot) == shard).then(|| Part {
+            steps,
+            summary: self.summary,
+            ..Part::new(shard, first)
+        })
+    }
+
+    /// Makes the parts, and brings the steps of each together in `spare` if they are not.
+    #[inline(always)]
+    fn group(&mut self, slots: &SlotMap, mut spare: Vec<u8>) {
+        let Parts { list, order, runs, .. } = self;
+        let mut rest = StepsRef::from_parts(&self.steps, self.summary).iter();
+        let (mut next, mut start) = (rest.next(), 0);
+        runs.clear();
+        while let Some(first) = next {
+            let (slot, mut summary, mut end) = (first.slot(), Summary::default(), start);
+            while let Some(step) = next.filter(|step| step.slot() == slot) {
+                summary.add(step);
+                (end, next) = (end + step.as_bytes().len(), rest.next());
             }
-            self.steps = grouped;
+            let (shard, run) = (slots.owner(slot), Span::of(start, end));
+            let index = match list.iter().position(|part| part.shard == shard) {
+                Some(index) => {
+                    list[index].summary.merge(summary);
+                    index
+                }
+                None => {
+                    list.push(Part { steps: run, summary, ..Part::new(shard, slot) });
+                    list.len() - 1
+                }
+            };
+            if summary.answered > 0 {
+                order.resize(order.len() + summary.answered as usize, index as u16);
+            }
+            runs.push((index as u16, run));
+            start = end;
         }
-        (self.list, self.order) = (SmallVec::from_vec(list), order);
+        if runs.len() == list.len() {
+            return;
+        }
+        runs.sort_by_key(|&(index, _)| index);
+        spare.clear();
+        spare.reserve_exact(self.steps.len());
+        for (part, runs) in list.iter_mut().zip(runs.chunk_by(|a, b| a.0 == b.0)) {
+            let start = spare.len();
+            runs.iter().for_each(|(_, run)| spare.extend_from_slice(&self.steps[run.range()]));
+            part.steps = Span::of(start, spare.len());
+        }
+        self.steps = spare;
+    }
+
+    /// Whether its buffers are small enough to be kept for another request.
+    #[inline]
+    pub fn is_small(&self) -> bool {
+        self.steps.capacity() <= SMALL_REQUEST && self.outputs.memory() <= MAX_SPARE_OUTPUT_BYTES
+    }
+
+    /// Starts to bring the parts into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self) {
+        tallyport_model::prefetch(&self.list[..]);
     }
 
     /// Each count of all keys has one step for each shard. That names the shard's last slot, so a shard that
@@ -241,7 +267,7 @@ impl Parts {
             }
         }
         steps.extend(rest.into_iter().flatten());
-        *self = Parts::divide(steps, slots);
+        self.refill(steps, slots);
         true
     }
 

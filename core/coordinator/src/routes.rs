@@ -8,20 +8,23 @@
 //! share the leader pings that a few would get.
 
 mod followers;
+mod route;
 
-use std::{num::NonZeroU64, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, NodeId, SlotMap, coverage, protocol::ToShard,
     records::Outgoing, transport,
 };
 
-use self::followers::Followers;
+pub use self::route::Sent;
+use self::{
+    followers::Choice,
+    route::{Epoch, Moment, Route, Trouble},
+};
 use crate::{
     Directory, Tuning,
-    limits::{
-        DEMAND_TTL, FEW_SILENT, LATE_ANSWER, MAX_PING_SLOWDOWN, SLOW_LEADER_FACTOR, SLOW_LEADER_TTL,
-    },
+    limits::{DEMAND_TTL, FEW_SILENT, LATE_ANSWER, MAX_PING_SLOWDOWN, SLOW_LEADER_TTL},
 };
 
 #[derive(Default)]
@@ -31,7 +34,11 @@ pub struct Routes {
     pub slots: SlotMap,
     /// How much longer than usual any shard's reply is awaited, because the whole cluster is late.
     pub grace: Duration,
+    /// See [`Tuning::max_nodes_for_remote_acks`].
+    pub max_nodes_for_remote_acks: usize,
     routes: Vec<Route>,
+    troubles: Vec<Trouble>,
+    epoch: Epoch,
     /// The shards that owe an answer.
     watched: Vec<GroupId>,
     /// The longest that a large write has lately taken to commit on any shard, and until when that counts.
@@ -39,54 +46,8 @@ pub struct Routes {
     /// From these times on, no shard is taken to be full, and none to have long turns or slow commits.
     last_full_until: Instant,
     last_slow_until: Instant,
-    /// Whether a leader or the division of the slots has changed since [`Routes::take_change`].
-    has_changed: bool,
-}
-
-#[derive(Default, Clone)]
-struct Route {
-    leader: Option<NodeId>,
-    /// Rises whenever messages sent so far may have gone to the wrong node.
-    epoch: Epoch,
-    heard: Option<Instant>,
-    /// When it last said something that it could not have said without a majority.
-    had_majority: Option<Instant>,
-    /// When a request last needed it.
-    wanted_at: Instant,
-    /// Since when it has owed an answer.
-    unanswered_since: Option<Instant>,
-    /// When it was first and last pinged.
-    pinged: Option<(Instant, Instant)>,
-    watched: bool,
-    /// Whether this node's own replica has lost its leader since the shard was last heard, and found none.
-    is_leaderless: bool,
-    /// The leader that was last given up for its silence.
-    suspect: Option<NodeId>,
-    slow_until: Instant,
-    /// When its leader last answered late, and until when it is taken to be having long turns.
-    answered_late: Option<Instant>,
-    long_turns_until: Instant,
-    /// The longest that a commit has lately taken, and when that is forgotten.
-    slowest_commit: (Duration, Instant),
-    /// Until when its disks are taken to be full.
-    full_until: Instant,
-    followers: Followers,
-}
-
-/// When and under which leader a message left.
-#[derive(Debug, Clone, Copy)]
-pub struct Sent {
-    pub at: Instant,
-    epoch: Epoch,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-struct Epoch(NonZeroU64);
-
-impl Default for Epoch {
-    fn default() -> Epoch {
-        Epoch(NonZeroU64::MIN)
-    }
+    /// The epoch at the last [`Routes::take_change`], unless the division of the slots has changed since.
+    seen: Option<Epoch>,
 }
 
 impl Routes {
@@ -95,9 +56,11 @@ impl Routes {
     }
 
     pub fn set_directory(&mut self, directory: Arc<dyn Directory>) {
-        (self.slots, self.has_changed) = (directory.slots(), true);
+        self.slots = directory.slots();
+        self.seen = self.seen.filter(|_| self.slots.shard_count() == self.shards());
+        self.troubles.resize(self.slots.shard_count().into(), Trouble::default());
         self.routes.resize(self.slots.shard_count().into(), Route::default());
-        self.routes.iter_mut().for_each(|route| route.followers.forget_order());
+        self.routes.iter_mut().for_each(|route| route.choice = Choice::Unmade);
         if let Some(old) = self.directory.replace(directory) {
             self.follow_preferences(&*old);
         }
@@ -109,13 +72,13 @@ impl Routes {
         for shard in (0..self.shards()).map(GroupId) {
             let preferred = self.preferred_leader(shard);
             let route = &mut self.routes[usize::from(shard.0)];
-            if route.leader.is_some()
-                && route.leader != preferred
-                && !route.watched
-                && route.leader == old.replicas(shard).first().copied()
+            if route.leader().is_some()
+                && route.leader() != preferred
+                && !route.is_watched
+                && route.leader() == old.replicas(shard).first().copied()
             {
-                (route.leader, route.heard, route.had_majority) = (preferred, None, None);
-                route.begin_epoch(&mut self.has_changed);
+                (route.heard, route.had_majority) = (None, None);
+                route.change_leader(preferred, &mut self.epoch);
             }
         }
     }
@@ -131,7 +94,7 @@ impl Routes {
 
     /// Whether any message that is under way may have gone to the wrong node, since this was last asked.
     pub fn take_change(&mut self) -> bool {
-        std::mem::take(&mut self.has_changed)
+        self.seen.replace(self.epoch) != Some(self.epoch)
     }
 
     /// The shard that owned this one's slots when there were so many shards.
@@ -147,12 +110,12 @@ impl Routes {
 
     #[inline]
     pub fn leader(&self, shard: GroupId) -> Option<NodeId> {
-        self.routes.get(usize::from(shard.0))?.leader
+        self.routes.get(usize::from(shard.0))?.leader()
     }
 
     pub fn heard_within(&self, shard: GroupId, recently: Duration, now: Instant) -> Option<NodeId> {
         let heard = self.routes.get(usize::from(shard.0))?.heard;
-        let silence = heard.map_or(Duration::MAX, |heard| now - heard);
+        let silence = heard.map_or(Duration::MAX, |heard| now - heard.get());
         self.leader(shard).filter(|_| silence <= recently)
     }
 
@@ -160,13 +123,13 @@ impl Routes {
     #[inline]
     pub fn was_heard_since(&self, shard: GroupId, since: Instant) -> bool {
         let route = &self.routes[usize::from(shard.0)];
-        route.leader.is_some() && route.heard >= Some(since)
+        route.leader().is_some() && route.heard >= Moment::of(since)
     }
 
     /// Whether a node that says it leads is neither the first leader nor one that was given up in error.
     pub fn is_replacement(&self, shard: GroupId, node: NodeId) -> bool {
-        let route = &self.routes[usize::from(shard.0)];
-        !route.is_untried() && route.suspect != Some(node)
+        let at = usize::from(shard.0);
+        !self.routes[at].is_untried() && self.troubles[at].suspect != Some(node)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -176,7 +139,7 @@ impl Routes {
     /// Whether the shard has a leader. If not, it is pinged.
     #[inline]
     pub fn reach(&mut self, shard: GroupId, now: Instant, outgoing: &mut Outgoing) -> bool {
-        self.want(shard, |route| route.leader.is_some(), now, outgoing)
+        self.want(shard, |route| route.leader().is_some(), now, outgoing)
     }
 
     /// The same, for a leader that was heard from within `recently`.
@@ -188,8 +151,13 @@ impl Routes {
         now: Instant,
         outgoing: &mut Outgoing,
     ) -> bool {
-        let is_recent = |heard| now <= heard + recently;
-        self.want(shard, |it| it.leader.is_some() && it.heard.is_some_and(is_recent), now, outgoing)
+        let is_recent = |heard: Moment| now <= heard.get() + recently;
+        self.want(
+            shard,
+            |it| it.leader().is_some() && it.heard.is_some_and(is_recent),
+            now,
+            outgoing,
+        )
     }
 
     /// A request needs the shard, which is pinged unless it `is_ready`. Returns whether it is.
@@ -204,7 +172,7 @@ impl Routes {
         let route = &mut self.routes[usize::from(shard.0)];
         let is_ready = is_ready(route);
         route.wanted_at = now;
-        if !is_ready && route.pinged.is_none() {
+        if !is_ready && !route.is_pinged {
             self.leader_ping(shard, now, outgoing);
         }
         is_ready
@@ -223,8 +191,9 @@ impl Routes {
         outgoing: &mut Outgoing,
     ) -> bool {
         let route = &self.routes[usize::from(shard.0)];
-        let is_silent =
-            route.unanswered_since.is_some_and(|it| now >= it + tuning.ping_delay + self.grace);
+        let is_silent = route
+            .unanswered_since
+            .is_some_and(|it| now >= it.get() + tuning.ping_delay + self.grace);
         if is_silent || route.is_leaderless {
             let recently = if route.is_leaderless { Duration::ZERO } else { tuning.leader_ttl };
             return self.reach_recently_heard(shard, recently, now, outgoing);
@@ -237,8 +206,9 @@ impl Routes {
     #[inline]
     pub fn presume_leader(&mut self, shard: GroupId) {
         let route = &self.routes[usize::from(shard.0)];
-        if route.leader.is_none() && route.is_untried() {
-            self.routes[usize::from(shard.0)].leader = self.preferred_leader(shard);
+        if route.leader().is_none() && route.is_untried() {
+            let preferred = self.preferred_leader(shard);
+            self.routes[usize::from(shard.0)].presume(preferred);
         }
     }
 
@@ -247,18 +217,43 @@ impl Routes {
     pub fn note_local_leader(&mut self, shard: GroupId, leader: Option<NodeId>) {
         let Some(route) = self.routes.get_mut(usize::from(shard.0)) else { return };
         route.is_leaderless = leader.is_none();
-        if leader.is_some() && route.leader != leader && !route.watched {
-            (route.leader, route.heard, route.had_majority) = (leader, None, None);
-            route.begin_epoch(&mut self.has_changed);
+        if leader.is_some() && route.leader() != leader && !route.is_watched {
+            (route.heard, route.had_majority) = (None, None);
+            route.change_leader(leader, &mut self.epoch);
         }
     }
 
     /// Where to send, noting that an answer is now owed. Without a leader, it is the map's guess.
+    #[inline(always)]
+    pub fn address(&mut self, shard: GroupId, now: Instant) -> Option<Address> {
+        let route = self.watch(shard, now);
+        route.wanted_at = now;
+        let node = route.leader().or_else(|| self.preferred_leader(shard))?;
+        Some(Address { node, endpoint: Endpoint::Group(shard) })
+    }
+
+    /// What is kept of a message that leaves now.
+    #[inline(always)]
+    pub fn sent(&self, now: Instant) -> Sent {
+        Sent { at: now, epoch: self.epoch }
+    }
+
+    /// Whether the shard has been asked something since it last answered.
     #[inline]
-    pub fn address(&mut self, shard: GroupId, now: Instant) -> Option<(Address, Sent)> {
-        self.watch(shard, now);
-        self.routes[usize::from(shard.0)].wanted_at = now;
-        Some((self.guess(shard)?, Sent { at: now, epoch: self.routes[usize::from(shard.0)].epoch }))
+    pub fn owes_answer(&self, shard: GroupId) -> bool {
+        self.routes[usize::from(shard.0)].unanswered_since.is_some()
+    }
+
+    /// Whether any call may be waiting to hear from the shard.
+    #[inline(always)]
+    pub fn is_awaited(&mut self, shard: GroupId) -> &mut bool {
+        &mut self.routes[usize::from(shard.0)].is_awaited
+    }
+
+    /// The place that the shard's batch last had in a wave.
+    #[inline(always)]
+    pub fn batch(&mut self, shard: GroupId) -> &mut u16 {
+        &mut self.routes[usize::from(shard.0)].batch
     }
 
     /// Where to send what will get no answer.
@@ -271,51 +266,67 @@ impl Routes {
     /// Whether the message went to a node that is no longer thought to lead.
     #[inline]
     pub fn leader_changed_since(&self, shard: GroupId, sent: Sent) -> bool {
-        self.routes[usize::from(shard.0)].epoch != sent.epoch
+        self.routes[usize::from(shard.0)].has_changed_since(sent)
     }
 
     /// Whether the message has waited longer than this shard's leader should need.
     #[inline(never)]
     pub fn is_overdue(&self, shard: GroupId, sent: Sent, timeout: Duration, now: Instant) -> bool {
-        now - sent.at >= self.routes[usize::from(shard.0)].scaled_timeout(timeout, now) + self.grace
+        now - sent.at
+            >= self.troubles[usize::from(shard.0)].scaled_timeout(timeout, now) + self.grace
+    }
+
+    /// When it was first and last pinged, if it has not answered since.
+    #[inline]
+    fn pinged(&self, shard: GroupId) -> Option<(Instant, Instant)> {
+        let at = usize::from(shard.0);
+        self.routes[at].is_pinged.then(|| self.troubles[at].pinged)
     }
 
     /// How long the shard has been pinged in vain.
+    #[inline]
     pub fn silence(&self, shard: GroupId, now: Instant) -> Duration {
-        self.routes[usize::from(shard.0)].pinged.map_or(Duration::ZERO, |(first, _)| now - first)
+        self.pinged(shard).map_or(Duration::ZERO, |(first, _)| now - first)
     }
 
     /// Whether that is at least so long.
     #[inline]
     pub fn is_silent_for(&self, shard: GroupId, time: Duration, now: Instant) -> bool {
-        self.routes[usize::from(shard.0)].pinged.is_some_and(|(first, _)| now >= first + time)
+        self.pinged(shard).is_some_and(|(first, _)| now >= first + time)
+    }
+
+    #[inline]
+    pub fn may_any_be_slow(&self, now: Instant) -> bool {
+        now < self.last_slow_until
     }
 
     /// Whether it may have long turns, or a commit that has lately taken longer than is `bearable`.
     #[inline]
     pub fn may_be_slow(&self, shard: GroupId, bearable: Duration, now: Instant) -> bool {
-        let route = &self.routes[usize::from(shard.0)];
-        now < self.last_slow_until
-            && (now < route.long_turns_until
-                || now < route.slowest_commit.1 && route.slowest_commit.0 > bearable)
+        let at = usize::from(shard.0);
+        self.routes[at].may_have_been_slow && {
+            let Trouble { long_turns_until, slowest_commit: (time, until), .. } = self.troubles[at];
+            now < long_turns_until || now < until && time > bearable
+        }
     }
 
     /// Whether its leader keeps answering late.
     pub fn has_long_turns(&self, shard: GroupId, now: Instant) -> bool {
-        now < self.routes[usize::from(shard.0)].long_turns_until
+        now < self.troubles[usize::from(shard.0)].long_turns_until
     }
 
     /// A commit has taken this long so far.
     pub fn note_commit_time(&mut self, shard: GroupId, time: Duration, now: Instant) {
         if time >= self.slowest_commit(shard, now) {
-            self.routes[usize::from(shard.0)].slowest_commit = (time, now + SLOW_LEADER_TTL);
+            self.troubles[usize::from(shard.0)].slowest_commit = (time, now + SLOW_LEADER_TTL);
             self.last_slow_until = now + SLOW_LEADER_TTL;
+            self.routes[usize::from(shard.0)].may_have_been_slow = true;
         }
     }
 
     /// The longest that one of its commits has lately taken.
     pub fn slowest_commit(&self, shard: GroupId, now: Instant) -> Duration {
-        let (time, until) = self.routes[usize::from(shard.0)].slowest_commit;
+        let (time, until) = self.troubles[usize::from(shard.0)].slowest_commit;
         if now < until { time } else { Duration::ZERO }
     }
 
@@ -335,10 +346,10 @@ impl Routes {
     #[inline]
     pub fn heard(&mut self, shard: GroupId, node: NodeId, now: Instant) {
         let route = &mut self.routes[usize::from(shard.0)];
-        if route.pinged.is_some() {
+        if route.is_pinged {
             return self.heard_after_ping(shard, node, false, now);
         }
-        if route.leader == Some(node) {
+        if route.leader() == Some(node) {
             route.note_heard(now);
         }
     }
@@ -352,32 +363,32 @@ impl Routes {
         leader_ping_answered: bool,
         now: Instant,
     ) {
-        let route = &mut self.routes[usize::from(shard.0)];
-        let is_late = route.pinged.is_some_and(|(first, _)| now - first >= LATE_ANSWER);
-        if is_late && route.leader.or(route.suspect) == Some(node) {
+        let is_late = self.is_silent_for(shard, LATE_ANSWER, now);
+        let at = usize::from(shard.0);
+        let (route, trouble) = (&mut self.routes[at], &mut self.troubles[at]);
+        if is_late && route.leader().or(trouble.suspect) == Some(node) {
             // One late answer may be the end of a stall, after which the leader is as quick as ever.
-            if route.answered_late.replace(now).is_some_and(|last| now - last < SLOW_LEADER_TTL) {
-                route.long_turns_until = now + SLOW_LEADER_TTL;
-                self.last_slow_until = route.long_turns_until;
+            if trouble.answered_late.replace(now).is_some_and(|last| now - last < SLOW_LEADER_TTL) {
+                trouble.long_turns_until = now + SLOW_LEADER_TTL;
+                (self.last_slow_until, route.may_have_been_slow) = (trouble.long_turns_until, true);
             }
         }
-        if leader_ping_answered && route.leader != Some(node) {
-            if route.suspect.take() == Some(node) {
-                route.slow_until = now + SLOW_LEADER_TTL;
+        if leader_ping_answered && route.leader() != Some(node) {
+            if trouble.suspect.take() == Some(node) {
+                trouble.slow_until = now + SLOW_LEADER_TTL;
             } else {
-                route.slowest_commit = Default::default();
+                trouble.slowest_commit = Default::default();
             }
-            route.leader = Some(node);
-            route.begin_epoch(&mut self.has_changed);
+            route.change_leader(Some(node), &mut self.epoch);
         }
-        if route.leader == Some(node) {
+        if route.leader() == Some(node) {
             route.note_heard(now);
         }
     }
 
     #[inline]
     pub fn note_majority(&mut self, shard: GroupId, now: Instant) {
-        self.routes[usize::from(shard.0)].had_majority = Some(now);
+        self.routes[usize::from(shard.0)].had_majority = Moment::of(now);
     }
 
     /// Whether the shard has shown, at `since` or later, that it has a majority. If not, it is pinged.
@@ -389,11 +400,11 @@ impl Routes {
         now: Instant,
         outgoing: &mut Outgoing,
     ) -> bool {
-        self.want(shard, |route| route.had_majority >= Some(since), now, outgoing)
+        self.want(shard, |route| route.had_majority >= Moment::of(since), now, outgoing)
     }
 
     pub fn set_full(&mut self, shard: GroupId, until: Instant) {
-        self.routes[usize::from(shard.0)].full_until = until;
+        self.troubles[usize::from(shard.0)].full_until = until;
         self.last_full_until = self.last_full_until.max(until);
     }
 
@@ -403,7 +414,7 @@ impl Routes {
     }
 
     pub fn is_full(&self, shard: GroupId, now: Instant) -> bool {
-        now < self.routes[usize::from(shard.0)].full_until
+        now < self.troubles[usize::from(shard.0)].full_until
     }
 
     /// Takes a node's word that it does not lead, and its hint. Returns whether it was thought to.
@@ -417,7 +428,7 @@ impl Routes {
     ) -> bool {
         let was_leader = self.leader(shard) == Some(node);
         if was_leader || self.routes[usize::from(shard.0)].is_untried() {
-            self.routes[usize::from(shard.0)].give_up(&mut self.has_changed);
+            self.routes[usize::from(shard.0)].change_leader(None, &mut self.epoch);
             self.leader_ping(shard, now, outgoing);
         }
         // With the map's group down, the leader may be a node that the cached map does not list.
@@ -432,7 +443,7 @@ impl Routes {
     /// Pings the shards that owe an answer, and gives up the leaders that have ignored their pings.
     pub fn sweep(&mut self, now: Instant, tuning: &Tuning, outgoing: &mut Outgoing) {
         let silent =
-            self.watched.iter().filter(|&&it| self.silence(it, now) >= tuning.sweep_interval);
+            self.watched.iter().filter(|&&it| self.is_silent_for(it, tuning.sweep_interval, now));
         let silent = silent.count();
         let slowdown = silent.div_ceil(FEW_SILENT).clamp(1, MAX_PING_SLOWDOWN) as u32;
         // Hundreds of coordinators may be pinging the same few nodes. So each repeats its pings only once
@@ -442,25 +453,28 @@ impl Routes {
         let period_began = Instant(now.0 - now.0 % (period.as_nanos() as u64).max(1));
         // Many silent leaders are more likely late than dead, so each is also doubted later.
         let grace = self.grace + period / 4;
-        for shard in std::mem::take(&mut self.watched) {
-            let route = &mut self.routes[usize::from(shard.0)];
+        let ping_delay = tuning.ping_delay + grace;
+        let mut watched = std::mem::take(&mut self.watched);
+        watched.retain(|&shard| {
+            let (at, pinged) = (usize::from(shard.0), self.pinged(shard));
+            let route = &mut self.routes[at];
             let Some(unanswered_since) =
-                route.unanswered_since.filter(|_| now - route.wanted_at < DEMAND_TTL)
+                route.unanswered_since.filter(|_| now < route.wanted_at + DEMAND_TTL)
             else {
-                (route.unanswered_since, route.pinged, route.watched) = (None, None, false);
-                continue;
+                (route.unanswered_since, route.is_pinged, route.is_watched) = (None, false, false);
+                return false;
             };
-            self.watched.push(shard);
-            let due = match route.pinged {
-                None => now - unanswered_since >= tuning.ping_delay + grace,
+            let due = match pinged {
+                None => now >= unanswered_since.get() + ping_delay,
                 Some((first, _))
-                    if route.leader.is_some()
+                    if route.leader().is_some()
                         && now - first
-                            >= route.scaled_timeout(tuning.leader_timeout, now) + grace =>
+                            >= self.troubles[at].scaled_timeout(tuning.leader_timeout, now)
+                                + grace =>
                 {
                     coverage::reached("a silent leader is given up");
-                    route.suspect = route.leader;
-                    route.give_up(&mut self.has_changed);
+                    self.troubles[at].suspect = route.leader();
+                    route.change_leader(None, &mut self.epoch);
                     true
                 }
                 // Pings are frequent while a leader transfer may be ending or a request is about to
@@ -468,7 +482,7 @@ impl Routes {
                 Some((first, last)) => {
                     let about_to_refuse =
                         now - first >= tuning.outage_timeout() && route.wanted_at > last;
-                    let is_urgent = route.leader.is_none()
+                    let is_urgent = route.leader().is_none()
                         && !route.is_untried()
                         && slowdown == 1
                         && self.grace.is_zero()
@@ -489,16 +503,20 @@ impl Routes {
             if due {
                 self.leader_ping(shard, now, outgoing);
             }
-        }
+            true
+        });
+        self.watched = watched;
     }
 
     #[inline(never)]
     fn leader_ping(&mut self, shard: GroupId, now: Instant, outgoing: &mut Outgoing) {
+        let first = self.pinged(shard).map_or(now, |(first, _)| first);
+        self.troubles[usize::from(shard.0)].pinged = (first, now);
         let route = &mut self.routes[usize::from(shard.0)];
         // The map's guess is nearly always right, and every other node asked may cost a connection.
-        let most = if route.is_untried() && route.pinged.is_none() { 1 } else { usize::MAX };
-        route.pinged = Some((route.pinged.map_or(now, |(first, _)| first), now));
-        match route.leader {
+        let most = if route.is_untried() && !route.is_pinged { 1 } else { usize::MAX };
+        route.is_pinged = true;
+        match route.leader() {
             Some(leader) => leader_ping(shard, leader, outgoing),
             None => {
                 let nodes = self.replicas(shard).into_iter().take(most);
@@ -508,13 +526,14 @@ impl Routes {
         self.watch(shard, now);
     }
 
-    #[inline]
-    fn watch(&mut self, shard: GroupId, now: Instant) {
+    #[inline(always)]
+    fn watch(&mut self, shard: GroupId, now: Instant) -> &mut Route {
         let route = &mut self.routes[usize::from(shard.0)];
-        route.unanswered_since.get_or_insert(now);
-        if !std::mem::replace(&mut route.watched, true) {
+        route.unanswered_since = route.unanswered_since.or(Moment::of(now));
+        if !std::mem::replace(&mut route.is_watched, true) {
             self.watched.push(shard);
         }
+        route
     }
 
     #[cold]
@@ -524,32 +543,6 @@ impl Routes {
 
     pub fn replicas(&self, shard: GroupId) -> Vec<NodeId> {
         self.directory.as_ref().map_or_else(Vec::new, |directory| directory.replicas(shard))
-    }
-}
-
-impl Route {
-    #[inline]
-    fn note_heard(&mut self, now: Instant) {
-        (self.heard, self.unanswered_since, self.pinged) = (Some(now), None, None);
-        self.is_leaderless = false;
-    }
-
-    /// Whether none of its replicas has ever said who leads.
-    fn is_untried(&self) -> bool {
-        self.epoch == Epoch::default()
-    }
-
-    fn scaled_timeout(&self, timeout: Duration, now: Instant) -> Duration {
-        if now < self.slow_until { timeout * SLOW_LEADER_FACTOR } else { timeout }
-    }
-
-    fn give_up(&mut self, has_changed: &mut bool) {
-        self.leader = None;
-        self.begin_epoch(has_changed);
-    }
-
-    fn begin_epoch(&mut self, has_changed: &mut bool) {
-        (self.epoch.0, *has_changed) = (self.epoch.0.saturating_add(1), true);
     }
 }
 

@@ -27,8 +27,11 @@ use tallyport_model::{
 };
 
 use self::{
-    broadcast::Broadcast, finalize_outcome::FinalizeOutcome, key_scan::KeyScanTask, read::Read,
-    write::Write,
+    broadcast::Broadcast,
+    finalize_outcome::FinalizeOutcome,
+    key_scan::KeyScanTask,
+    read::Read,
+    write::{SpareWrites, Write},
 };
 use crate::{
     admission::{Admission, Class, GateId, GateList},
@@ -39,12 +42,8 @@ use crate::{
 };
 
 /// The state of one request.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "most requests are reads, which thus need no allocation"
-)]
 pub enum Task {
-    Read(Read),
+    Read(Box<Read>),
     Write(Box<Write>),
     FinalizeOutcome(Box<FinalizeOutcome>),
     KeyScan(Box<KeyScanTask>),
@@ -53,25 +52,30 @@ pub enum Task {
 
 impl Task {
     #[inline]
-    pub fn new(request: Request, context: &TaskContext, now: Instant) -> Task {
+    pub fn new(
+        request: Request,
+        context: &TaskContext,
+        spare: &mut SpareWrites,
+        now: Instant,
+    ) -> Task {
         let (slots, tuning) = (&context.routes.slots, &context.tuning);
         let most = tuning.max_large_bytes(matches!(request, Request::MergedRead(_)));
         match request {
             Request::Read(steps) | Request::MergedRead(steps) => {
-                Task::Read(Read::new(steps, slots, most))
+                Task::Read(Box::new(Read::new(steps, slots, most)))
             }
             Request::Write { steps, idempotency_key } => {
-                Task::Write(Write::new(steps, idempotency_key, slots, now))
+                Task::Write(spare.make(steps, idempotency_key, slots, now))
             }
-            other => Task::of_other(other, slots, now),
+            other => Task::of_other(other, slots, spare, now),
         }
     }
 
     #[inline(never)]
-    fn of_other(request: Request, slots: &SlotMap, now: Instant) -> Task {
+    fn of_other(request: Request, slots: &SlotMap, spare: &mut SpareWrites, now: Instant) -> Task {
         match request {
             Request::MergedWrite { steps, ties } => {
-                Task::Write(Write::new(steps, None, slots, now).into_batch(ties))
+                Task::Write(spare.make(steps, None, slots, now).into_batch(ties))
             }
             Request::Abort { idempotency_key, fault } => {
                 Task::finalize(OutcomeRequest::for_transaction(

@@ -1,7 +1,8 @@
 //! The first passes of one turn's reads, which are a *wave*, and the followers that confirm their leaders.
 //!
 //! A wave's reads share a timestamp and an ID. Each shard gets one [batch](tallyport_model::read_batch)
-//! for the simple ones, and one of its followers is asked once for them all.
+//! for the simple ones, and one of its followers is asked once for them all. One question to a node
+//! names all the shards for which it is asked.
 //!
 //! ```text
 //! coordinator --ReadBatch, Read--> leader      "good if you get this ack from that follower"
@@ -13,19 +14,25 @@
 //! names the ack that is enough. If there is none, it makes a ReadIndex round before it replies. If
 //! the ack is late or different, each read is sent again by itself, and asks for such a round.
 
+mod batches;
+mod spread;
+
 use slab::Slab;
 use tallyport_model::{
-    Address, GroupId, Instant, NodeId, Pressure, TimeLeft,
-    protocol::{Confirmation, LeaderAck, RequestId},
-    read_batch::Member,
+    GroupId, Instant, NodeId, Pressure,
+    protocol::{LeaderAck, RequestId},
     records::Held,
     request::Ticket,
-    step::{Steps, StepsRef},
+    step::Steps,
 };
 
+pub use self::{
+    batches::{Batch, Batches},
+    spread::Spread,
+};
 use crate::{
     admission::{Class, GateId},
-    limits::{MAX_SPARE_BATCH_BYTES, MAX_SPARE_BATCHES, MAX_SPARE_WAVES},
+    limits::MAX_SPARE_WAVES,
     request_ids::{Owner, RequestIds},
     routes::Sent,
 };
@@ -38,12 +45,14 @@ pub struct Waves {
     pub seated: usize,
     pub sent: Slab<Wave>,
     spare: Vec<Wave>,
+    #[expect(clippy::vec_box, reason = "each goes to a seat as it is")]
+    pub spare_spreads: Vec<Box<Spread>>,
 }
 
 #[derive(Default)]
 pub struct Wave {
     pub request_id: RequestId,
-    pub sent_at: Instant,
+    pub sent: Sent,
     /// Its members, by their numbers.
     pub seats: Vec<Seat>,
     pub may_have_seated: bool,
@@ -62,13 +71,14 @@ pub enum Seat {
     Empty,
 }
 
-/// All that is kept of a simple read of one shard, while nothing unusual happens to it.
+/// All that is kept of a simple read, while nothing unusual happens to it.
 pub struct SeatedRead {
     pub ticket: Ticket,
     pub submitted: Instant,
     pub steps: Steps,
-    pub sent: Option<Sent>,
+    /// Its only shard, unless it has a `spread`.
     pub shard: GroupId,
+    pub spread: Option<Box<Spread>>,
     /// How long it waited for admission.
     pub waited_micros: u32,
     pub class: Class,
@@ -79,9 +89,15 @@ pub struct SeatedRead {
 }
 
 impl SeatedRead {
-    pub fn permits(&self) -> impl Iterator<Item = GateId> + use<> {
-        let worker = self.has_worker_permit.then_some(GateId::Worker);
-        worker.into_iter().chain([GateId::Shard(self.class, self.shard)])
+    /// The shards that have yet to answer it.
+    pub fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
+        let only = self.spread.is_none().then_some(self.shard);
+        self.spread.iter().flat_map(|spread| spread.awaited_shards()).chain(only)
+    }
+
+    pub fn permits(&self) -> impl Iterator<Item = GateId> {
+        let shards = self.awaited_shards().map(|shard| GateId::Shard(self.class, shard));
+        shards.chain(self.has_worker_permit.then_some(GateId::Worker))
     }
 }
 
@@ -127,6 +143,11 @@ impl Wave {
         self.followers.iter().find(|follower| follower.shard == shard)
     }
 
+    /// The place of a reply that is held for this node's answer.
+    pub fn first_held_for(&self, node: NodeId) -> Option<usize> {
+        self.held.iter().position(|it| self.follower(it.shard).is_some_and(|it| it.node == node))
+    }
+
     #[inline]
     pub fn judge(&self, shard: GroupId, required: Option<LeaderAck>) -> Verdict {
         // mutant: ack_awaited
@@ -142,15 +163,10 @@ impl Wave {
 impl Waves {
     /// Makes a wave, which the caller must [leave](Waves::leave).
     #[inline]
-    pub fn open(&mut self, request_id: RequestId, ids: &mut RequestIds, now: Instant) -> usize {
+    pub fn open(&mut self, request_id: RequestId, ids: &mut RequestIds, sent: Sent) -> usize {
         let spare = self.spare.pop().unwrap_or_default();
-        let index = self.sent.insert(Wave {
-            request_id,
-            sent_at: now,
-            may_have_seated: true,
-            users: 1,
-            ..spare
-        });
+        let index =
+            self.sent.insert(Wave { request_id, sent, may_have_seated: true, users: 1, ..spare });
         ids.claim(request_id, Owner::Wave(index as u32));
         index
     }
@@ -205,82 +221,5 @@ impl Waves {
     /// How many members keep a wave, when none is being worked on.
     pub fn users(&self) -> usize {
         self.sent.iter().map(|(_, wave)| wave.users).sum()
-    }
-}
-
-/// The batches of the wave that is being sent. Their buffers serve one wave after another.
-#[derive(Default)]
-pub struct Batches {
-    /// The first `len` are in use.
-    all: Vec<Batch>,
-    len: usize,
-    /// For each shard, the place that its batch last had.
-    places: Vec<u16>,
-}
-
-pub struct Batch {
-    pub shard: GroupId,
-    pub route: Option<(Address, Sent)>,
-    pub confirmation: Confirmation,
-    pub members: Vec<Member>,
-    pub steps: Steps,
-}
-
-impl Batch {
-    #[inline]
-    pub fn push(&mut self, number: u16, steps: StepsRef, is_alone: bool, time_left: TimeLeft) {
-        self.members.push(Member { number, steps: steps.len() as u8, is_alone, time_left });
-        self.steps.append(steps);
-    }
-}
-
-impl Batches {
-    pub fn set_shards(&mut self, shards: u16) {
-        self.places.resize(shards.into(), 0);
-    }
-
-    /// The place of the shard's batch, if it has one.
-    #[inline]
-    pub fn find(&self, shard: GroupId) -> Option<usize> {
-        let place = usize::from(self.places[usize::from(shard.0)]);
-        (place < self.len && self.all[place].shard == shard).then_some(place)
-    }
-
-    #[inline]
-    pub fn add(
-        &mut self,
-        shard: GroupId,
-        route: Option<(Address, Sent)>,
-        confirmation: Confirmation,
-    ) -> usize {
-        match self.all.get_mut(self.len) {
-            Some(it) => (it.shard, it.route, it.confirmation) = (shard, route, confirmation),
-            None => {
-                let (members, steps) = Default::default();
-                self.all.push(Batch { shard, route, confirmation, members, steps });
-            }
-        }
-        self.places[usize::from(shard.0)] = self.len as u16;
-        self.len += 1;
-        self.len - 1
-    }
-
-    #[inline]
-    pub fn get(&mut self, place: usize) -> &mut Batch {
-        &mut self.all[place]
-    }
-
-    /// Shows each batch to `send`, and empties it.
-    #[inline]
-    pub fn drain(&mut self, mut send: impl FnMut(&Batch)) {
-        for batch in &mut self.all[..std::mem::take(&mut self.len)] {
-            send(batch);
-            batch.members.clear();
-            batch.steps.clear();
-            if batch.steps.memory() > MAX_SPARE_BATCH_BYTES {
-                batch.steps = Steps::new();
-            }
-        }
-        self.all.truncate(MAX_SPARE_BATCHES);
     }
 }

@@ -9,8 +9,8 @@ use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, ReplicaId, Slot, SlotMap, Split,
     Timestamp,
     protocol::{
-        Attempt, Confirmation, LeaderAck, LockRank, ReadPass, ReadResult, RequestId, Status,
-        ToCoordinator, ToShard, WriteResult,
+        Attempt, Confirmation, LeaderAck, LockRank, ReadPass, ReadResult, RequestId, ShardAck,
+        Status, ToCoordinator, ToShard, WriteResult,
     },
     read_batch::BatchResult,
     request::{Answer, IdempotencyKey, Request, Ticket},
@@ -139,6 +139,13 @@ fn reply_to_batch(
     Some((request_id, ToCoordinator::ReadBatch { request_id, result }))
 }
 
+fn ack_of(shard: u16, request_id: RequestId) -> ToCoordinator {
+    ToCoordinator::LeaderAck {
+        request_id,
+        acks: vec![ShardAck { shard: GroupId(shard), ack: ACK }],
+    }
+}
+
 fn steps(keys: &[&str], op: Op, answered: bool) -> Steps {
     keys.iter()
         .map(|&key| Step { key: key.into(), op: op.clone(), position: 1, answered })
@@ -244,7 +251,7 @@ fn a_read_whose_ack_is_late_asks_for_a_round_once_and_still_takes_the_ack() {
         _ => None,
     });
     assert_eq!((asked, rig.values()), (vec![Confirmation::ReadIndex], vec![]));
-    rig.hear_from(2, 0, ToCoordinator::LeaderAck { request_id, ack: Some(ACK) });
+    rig.hear_from(2, 0, ack_of(0, request_id));
     assert_eq!(rig.values(), [Output::Integer(1)]);
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tallyport_coordinator::{Coordinator, Directory, Tuning};
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, ReplicaId, SlotMap, Timestamp,
-    protocol::{LeaderAck, ReadResult, Refusal, ToCoordinator, ToShard},
+    protocol::{LeaderAck, ReadResult, Refusal, ShardAck, ToCoordinator, ToShard},
     request::{Answer, Outcome, Request, Ticket},
     step::{Op, Output, Reason, Step, StepError},
 };
@@ -36,8 +36,9 @@ fn reply_to(message: ToShard) -> ToCoordinator {
             attempt: decide.txn_meta.attempt,
             result: Err(Refusal::Failed(ERROR)),
         },
-        ToShard::LeaderAckRequest { request_id } => {
-            ToCoordinator::LeaderAck { request_id, ack: Some(ACK) }
+        ToShard::LeaderAckRequest { request_id, shards } => {
+            let acks = shards.into_iter().map(|shard| ShardAck { shard, ack: ACK }).collect();
+            ToCoordinator::LeaderAck { request_id, acks }
         }
         ToShard::Read { request_id, at, .. } => {
             let outputs = Some([Output::Nil].into());

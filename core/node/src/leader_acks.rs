@@ -3,20 +3,28 @@
 //! An ack says that a replica had taken no part in a later term when it was given. A replica takes part
 //! only through effects, and a worker publishes its acks before any effect leaves it. So the ack that
 //! is published when a coordinator looks is as good as one that the replica sent at that moment.
+//! The same holds for a coordinator on another node, so one question to any worker serves for all shards.
 //!
 //! Acks change only around elections. Otherwise a worker reads one number, and takes no lock.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc, Mutex, PoisonError,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+use std::sync::{
+    Arc, Mutex, PoisonError,
+    atomic::{AtomicU64, Ordering::SeqCst},
 };
 
-use tallyport_model::{GroupId, protocol::LeaderAck};
+use smallvec::SmallVec;
+use tallyport_model::{
+    Address, Endpoint, GroupId, HashMap,
+    protocol::{LeaderAck, ShardAck},
+    records::{Ack, AckRequest, List},
+};
 
-type Acks = Arc<BTreeMap<GroupId, LeaderAck>>;
+use crate::router::Router;
+
+type Acks = Arc<HashMap<GroupId, LeaderAck>>;
+
+/// No node has replicas of more shards than this, and one that is left out only costs its reads a round.
+const MOST_ACKS: usize = 4096;
 
 /// The acks of all the workers that have a clone of it.
 #[derive(Clone, Default)]
@@ -73,6 +81,19 @@ impl LocalAcks {
             self.seen = (version.load(SeqCst), locked.clone());
         }
         self.seen.1.get(&shard).copied()
+    }
+
+    /// Answers another node's coordinator, for the replicas of all of this node's workers.
+    pub fn answer(
+        &mut self,
+        question: &AckRequest,
+        (from, to): (Endpoint, Address),
+        router: &mut Router,
+    ) {
+        let ack_of = |shard| Some(ShardAck { shard, ack: self.get(shard)? });
+        let shards = question.shards.iter().take(MOST_ACKS);
+        let acks: SmallVec<[ShardAck; 8]> = shards.filter_map(ack_of).collect();
+        router.send_flat(from, to, &Ack { request_id: question.request_id, acks: List::of(&acks) });
     }
 }
 

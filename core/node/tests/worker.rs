@@ -285,7 +285,7 @@ fn a_release_does_not_overtake_the_flat_messages_before_it() {
     let messages = [
         ToShard::Resolved { attempt, participant },
         ToShard::Release { attempt },
-        ToShard::LeaderAckRequest { request_id: attempt.into() },
+        ToShard::LeaderAckRequest { request_id: attempt.into(), shards: vec![GroupId(1)] },
     ];
     let to = Endpoint::Group(GroupId(1));
     let inputs = senders

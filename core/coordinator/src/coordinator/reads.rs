@@ -3,14 +3,14 @@
 //! A wave is only how a first pass travels and is confirmed. Its members are calls, and reads that have
 //! only a [seat](super::seats).
 
+use smallvec::SmallVec;
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Instant, Pressure, TimeLeft, Timestamp, coverage,
+    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, TimeLeft, Timestamp, coverage,
     cpu_cost::CpuCost,
-    prefetch,
     protocol::{Confirmation, LeaderAck, ReadPass, RequestId},
     read_batch::Member,
-    records::{self, Ack, AckRequest, BatchDone, Held, List, ReadDone, ToCoordinatorRef},
-    step::{Lifetimes, OutputsRef, StepsRef, Traits, UnixMillis},
+    records::{self, Ack, AckRequest, BatchDone, Held, List, Outgoing, ReadDone, ToCoordinatorRef},
+    step::{Lifetimes, OutputsRef, StepsRef, Traits},
 };
 
 use super::{Call, CallId, Coordinator};
@@ -18,12 +18,11 @@ use crate::{
     admission::{Class, Replies, micros_since},
     context::TaskContext,
     deadline::Deadline,
-    limits::{
-        MAX_BATCHED_STEPS, MAX_WAVE_READS, MIN_ACK_TIMEOUT, PREFETCHED_MEMBERS, SMALL_REQUEST,
-    },
+    limits::{MAX_BATCHED_STEPS, MAX_WAVE_READS, MIN_ACK_TIMEOUT, SMALL_REQUEST},
     request_ids::Owner,
+    routes::Routes,
     tasks::{Task, read},
-    waves::{Batches, Follower, HeldReply, Seat, Verdict, Wave},
+    waves::{Batch, Batches, Follower, HeldReply, Seat, Verdict, Wave},
 };
 
 /// What this node's own replica of a shard says at this moment.
@@ -60,40 +59,51 @@ impl Coordinator {
 
     fn send_wave(&mut self, clock: &mut Clock, local_ack: LocalAck) {
         let (request_id, now) = (self.context.new_request_id(clock), clock.now());
-        let wave = self.waves.open(request_id, &mut self.context.ids, now);
-        let mut seats = std::mem::take(&mut self.waves.sent[wave].seats);
+        let index =
+            self.waves.open(request_id, &mut self.context.ids, self.context.routes.sent(now));
+        let mut seats = std::mem::take(&mut self.waves.sent[index].seats);
         match self.waves.joining.len() {
             ..=MAX_WAVE_READS => std::mem::swap(&mut seats, &mut self.waves.joining),
             _ => seats.extend(self.waves.joining.drain(..MAX_WAVE_READS)),
         }
-        let (mut members, time) = (0, self.context.tuning.deadline);
-        for (seat, number) in seats.iter_mut().zip(0..) {
+        let (mut members, time) = (0, self.context.tuning.deadline.as_nanos() as u64);
+        for (seat, number) in seats.iter().zip(0..) {
             match seat {
                 Seat::Read(read) => {
-                    let place = self.batch_for(wave, read.shard, local_ack);
-                    let time_left = TimeLeft::until(read.submitted + time, now);
-                    let batch = self.batches.get(place);
-                    batch.push(number, read.steps.view(), true, time_left);
-                    read.sent = batch.route.map(|(_, sent)| sent);
+                    let (wave, routes) = (&mut self.waves.sent[index], &mut self.context.routes);
+                    let time_left = TimeLeft::until(Instant(read.submitted.0 + time), now);
                     members += 1;
+                    let Some(spread) = &read.spread else {
+                        let batch =
+                            batch_for(read.shard, wave, &mut self.batches, routes, local_ack);
+                        batch.push(number, read.steps.view(), true, time_left);
+                        continue;
+                    };
+                    for (step, &shard) in read.steps.iter().zip(spread.shards()) {
+                        let batch = batch_for(shard, wave, &mut self.batches, routes, local_ack);
+                        batch.push_step(number, step, time_left);
+                    }
                 }
-                &mut Seat::Call(index, serial) => {
-                    let call = (index as usize, serial);
-                    members += usize::from(self.send_first_pass(call, (wave, number), local_ack));
+                &Seat::Call(call, serial) => {
+                    let call = (call as usize, serial);
+                    members += usize::from(self.send_first_pass(call, (index, number), local_ack));
                 }
                 Seat::Empty => {}
             }
         }
+        if !self.batches.questions.is_empty() {
+            ask_for_acks(request_id, &mut self.batches.questions, &mut self.context.outgoing);
+        }
         let outgoing = &mut self.context.outgoing;
         self.batches.drain(|batch| {
-            if let Some((to, _)) = batch.route.filter(|_| !batch.members.is_empty()) {
+            if let Some(to) = batch.to.filter(|_| !batch.members.is_empty()) {
                 let (members, steps) = (List::of(&batch.members), batch.steps.view());
                 let confirmation = batch.confirmation;
                 outgoing.push(to, &records::ReadBatch { request_id, confirmation, members, steps });
             }
         });
-        self.waves.fill(wave, seats, members);
-        self.waves.leave(wave, &mut self.context.ids);
+        self.waves.fill(index, seats, members);
+        self.waves.leave(index, &mut self.context.ids);
     }
 
     /// Adds a call's read to the wave that is being sent, unless it no longer needs one.
@@ -116,41 +126,30 @@ impl Coordinator {
             (call.quiet_until, self.next_look, self.next_sweep) = Default::default();
             return false;
         }
-        let Wave { request_id: wave_id, sent_at: now, .. } = self.waves.sent[wave];
+        let Wave { request_id: wave_id, sent, .. } = self.waves.sent[wave];
         let request_id = wave_id.of_member(number);
         read.begin_in_wave(request_id);
         assert!(call.current.replace(request_id).is_none(), "a read has two passes in flight");
         let is_batched = self.batches_reads && is_batchable(read.parts.all_steps());
-        let time_left = Deadline::after(call.submitted, &self.context.tuning).time_left(now);
+        let time_left = Deadline::after(call.submitted, &self.context.tuning).time_left(sent.at);
         let is_alone = read.parts.len() == 1;
         for part in 0..read.parts.len() {
             let shard = read.parts[part].shard;
-            let (context, sent) = (&mut self.context, &mut self.waves.sent[wave]);
-            let place = match self.batches.find(shard) {
-                Some(place) => place,
-                None => open_batch(shard, sent, &mut self.batches, context, local_ack),
-            };
-            let (batch, steps) = (self.batches.get(place), read.parts.steps(&read.parts[part]));
+            let (context, wave) = (&mut self.context, &mut self.waves.sent[wave]);
+            let batch = batch_for(shard, wave, &mut self.batches, &mut context.routes, local_ack);
+            let steps = read.parts.steps(&read.parts[part]);
             if is_batched {
                 batch.push(number, steps, is_alone, time_left);
-            } else if let Some((to, _)) = batch.route {
+            } else if let Some(to) = batch.to {
                 let pass = if is_alone { ReadPass::Alone } else { ReadPass::First };
                 let (at, large, confirmation) = (wave_id.issued_at, false, batch.confirmation);
                 let message =
                     records::Read { request_id, at, pass, large, confirmation, time_left, steps };
                 send_alone(to, &message, context);
             }
-            read.parts[part].sent = batch.route.map(|(_, sent)| sent);
+            read.parts[part].sent = batch.to.map(|_| sent);
         }
         true
-    }
-
-    #[inline]
-    fn batch_for(&mut self, wave: usize, shard: GroupId, local_ack: LocalAck) -> usize {
-        self.batches.find(shard).unwrap_or_else(|| {
-            let wave = &mut self.waves.sent[wave];
-            open_batch(shard, wave, &mut self.batches, &mut self.context, local_ack)
-        })
     }
 
     /// The wave that has this ID, or of which it names a member.
@@ -182,6 +181,7 @@ impl Coordinator {
     }
 
     /// Takes a leader's reply to a batch.
+    #[inline(never)]
     pub(super) fn receive_batch(
         &mut self,
         shard: GroupId,
@@ -190,85 +190,64 @@ impl Coordinator {
         clock: &mut Clock,
     ) {
         let (Some(wave), now) = (self.wave_named(reply.request_id), clock.now()) else { return };
-        let verdict = self.waves.sent[wave].judge(shard, reply.required_ack);
+        let sent = &self.waves.sent[wave];
+        let verdict = sent.judge(shard, reply.required_ack);
         // mutant: batch_ack
         if verdict != Verdict::Confirmed {
             let reply = ToCoordinatorRef::BatchDone(*reply);
             return self.set_aside((wave, shard), verdict, &reply, pressure, clock);
         }
-        if reply.required_ack.is_none() {
+        let micros = micros_since(sent.sent.at, now);
+        if reply.required_ack.is_none() && !sent.followers.is_empty() {
             self.note_unused_follower(wave, shard, now);
         }
-        let (at, sent) = (reply.request_id.issued_at, &self.waves.sent[wave]);
-        let micros = micros_since(sent.sent_at, now);
         self.context.routes.note_majority(shard, now);
         self.context.note_pressure(pressure, now);
-        if reply.members.len() >= PREFETCHED_MEMBERS {
-            self.prefetch_members(wave, reply);
-        }
 
-        // Each of the shard's windows hears once of all its replies, and of the permits that they end.
-        let mut replies = [Replies { count: 0, permits: 0, pressure, micros, was_locked: false };
-            Class::ALL.len()];
-        let mut outputs = reply.outputs;
+        // mutant: batch_lifetimes
+        let lifetimes = Lifetimes { soonest: None, expired: reply.expired };
+        let one = Replies { count: 1, permits: 1, pressure, micros, was_locked: false };
+        let (mut rest, mut cold) = (reply.outputs, 0);
         self.waves.enter(wave);
         for Member { number, steps, .. } in reply.members.iter() {
-            let reading = (at, outputs.take_first(steps.into()));
-            if let Some(class) = self.answer_seat((wave, number), shard, reading, now) {
-                let replies = &mut replies[class as usize];
-                (replies.count, replies.permits) = (replies.count + 1, replies.permits + 1);
-            } else {
-                self.give_outputs(
-                    (wave, number),
-                    shard,
-                    reading,
-                    reply.expired,
-                    &mut replies,
-                    clock,
-                );
+            let is_last = usize::from(steps) == rest.len();
+            let outputs =
+                if is_last { std::mem::take(&mut rest) } else { rest.take_first(steps.into()) };
+            let reading = (reply.request_id.issued_at, lifetimes, outputs);
+            match self.give_to_seat((wave, number), shard, reading, now) {
+                Some(Class::Cold) => cold += 1,
+                class => self.give_to_other((wave, number), (class, shard), reading, one, clock),
             }
         }
         self.waves.leave(wave, &mut self.context.ids);
-        for (replies, class) in replies.into_iter().zip(Class::ALL) {
-            if replies.count > 0 {
-                self.admission.note_replies((class, shard), replies, &self.context.tuning, now);
-            }
+        if cold > 0 {
+            let replies = Replies { count: cold, permits: cold, ..one };
+            self.admission.note_replies((Class::Cold, shard), replies, &self.context.tuning, now);
         }
     }
 
-    /// The members have gone cold while they waited.
+    /// Gives a member that has a call its part of a batch's reply. If a seat of this class has taken
+    /// that already, only its permit is left to give back.
     #[inline(never)]
-    fn prefetch_members(&self, wave: usize, reply: &BatchDone) {
-        let seats = &self.waves.sent[wave].seats;
-        let seats = reply.members.iter().filter_map(|member| seats.get(usize::from(member.number)));
-        seats.clone().for_each(prefetch);
-        for seat in seats {
-            if let Seat::Call(index, _) = *seat {
-                self.calls.get(index as usize).into_iter().for_each(prefetch);
-            }
-        }
-    }
-
-    /// Gives a member that has a call its part of a batch's reply.
-    #[inline(never)]
-    fn give_outputs(
+    fn give_to_other(
         &mut self,
         (wave, number): (usize, u16),
-        shard: GroupId,
-        (at, outputs): (Timestamp, OutputsRef),
-        expired: Option<UnixMillis>,
-        replies: &mut [Replies; Class::ALL.len()],
+        (class, shard): (Option<Class>, GroupId),
+        (at, lifetimes, outputs): (Timestamp, Lifetimes, OutputsRef),
+        reply: Replies,
         clock: &mut Clock,
     ) {
+        let (tuning, now) = (&self.context.tuning, clock.now());
+        if let Some(class) = class {
+            return self.admission.note_replies((class, shard), reply, tuning, now);
+        }
         let Some(index) = self.member(wave, number) else { return };
         let Call { task, admission, .. } = &mut self.calls[index];
         let Some(read) = task.read_mut() else { return };
         let Some(part) = read.awaited_part(shard) else { return };
-        // mutant: batch_lifetimes
-        read.accept(part, (at, at), Lifetimes { soonest: None, expired }, Some(outputs));
-        let replies = &mut replies[admission.class as usize];
-        replies.count += 1;
-        replies.permits += u32::from(admission.take_permit(shard));
+        read.accept(part, (at, at), lifetimes, Some(outputs));
+        let reply = Replies { permits: admission.take_permit(shard).into(), ..reply };
+        self.admission.note_replies((admission.class, shard), reply, tuning, now);
         if read.parts.missing() == 0 {
             self.conclude_read(index, clock);
         }
@@ -331,7 +310,8 @@ impl Coordinator {
         self.drive(index, None, clock);
     }
 
-    /// A shard answers a read by itself if it has had to load a key. That needs no call either.
+    /// A shard answers a read by itself if it has had to load a key. That needs no call either, if the read
+    /// has no other shard.
     fn answer_seat_alone(
         &mut self,
         wave: usize,
@@ -340,7 +320,7 @@ impl Coordinator {
         pressure: Pressure,
         clock: &mut Clock,
     ) -> bool {
-        let (Wave { request_id, sent_at, .. }, now) = (&self.waves.sent[wave], clock.now());
+        let (Wave { request_id, sent, seats, .. }, now) = (&self.waves.sent[wave], clock.now());
         // mutant: seat_takes_only_final_passes
         let outputs =
             reply.outputs.filter(|_| read::is_last_pass(reply.at, reply.newest, reply.lifetimes));
@@ -348,9 +328,15 @@ impl Coordinator {
         else {
             return false;
         };
-        let micros = micros_since(*sent_at, now);
+        let micros = micros_since(sent.at, now);
+        // What the other shards have seen of expiry may call for a further pass.
+        if matches!(seats.get(usize::from(number)), Some(Seat::Read(read)) if read.spread.is_some())
+        {
+            return false;
+        }
         self.waves.enter(wave);
-        let class = self.answer_seat((wave, number), shard, (reply.at, outputs), now);
+        let class =
+            self.give_to_seat((wave, number), shard, (reply.at, reply.lifetimes, outputs), now);
         if let Some(class) = class {
             clock.observe(reply.at);
             self.context.routes.note_majority(shard, now);
@@ -389,7 +375,7 @@ impl Coordinator {
             return self.ask_again(wave, shard, &self.members_in(wave, reply), clock);
         }
         let (wave, now) = (&mut self.waves.sent[wave], clock.now());
-        let until = Some(now + MIN_ACK_TIMEOUT.max(now - wave.sent_at));
+        let until = Some(now + MIN_ACK_TIMEOUT.max(now - wave.sent.at));
         wave.held.push(HeldReply { shard, pressure, reply: Held::of(reply), until });
     }
 
@@ -426,18 +412,30 @@ impl Coordinator {
         self.waves.leave(wave, &mut self.context.ids);
     }
 
-    /// Takes a follower's answer, and then the replies that were waiting for it.
+    /// Takes a node's answer to the question that named this shard first, and then the replies that were
+    /// waiting for it.
     #[inline(never)]
-    pub(super) fn receive_ack(&mut self, shard: GroupId, reply: &Ack, clock: &mut Clock) {
+    pub(super) fn receive_acks(&mut self, first: GroupId, reply: &Ack, clock: &mut Clock) {
         let Some(index) = self.wave_named(reply.request_id) else { return };
         let wave = &mut self.waves.sent[index];
-        let Some(follower) = wave.followers.iter_mut().find(|it| it.shard == shard) else { return };
-        follower.answer = Some(reply.ack);
+        let Some(node) = wave.follower(first).map(|follower| follower.node) else { return };
+        for follower in wave.followers.iter_mut().filter(|it| it.node == node) {
+            // mutant: ack_names_its_shard
+            let given = reply.acks.iter().find(|it| it.shard == follower.shard);
+            follower.answer = Some(given.map(|it| it.ack));
+        }
+        if !wave.held.is_empty() {
+            self.take_held_replies(index, node, clock);
+        }
+    }
+
+    #[inline(never)]
+    fn take_held_replies(&mut self, index: usize, node: NodeId, clock: &mut Clock) {
         self.waves.enter(index);
-        while let held = &mut self.waves.sent[index].held
-            && let Some(place) = held.iter().position(|it| it.shard == shard)
+        while let wave = &mut self.waves.sent[index]
+            && let Some(place) = wave.first_held_for(node)
         {
-            let HeldReply { pressure, reply, .. } = held.swap_remove(place);
+            let HeldReply { shard, pressure, reply, .. } = wave.held.swap_remove(place);
             match reply.to_coordinator() {
                 Some(ToCoordinatorRef::BatchDone(it)) => {
                     self.receive_batch(shard, &it, pressure, clock);
@@ -482,31 +480,50 @@ pub(super) fn is_batchable(steps: StepsRef) -> bool {
         && steps.as_bytes().len() <= SMALL_REQUEST
 }
 
-/// Makes a wave's batch for a shard, and asks one of its followers if any is worth asking. One on this
-/// node answers at once.
-#[inline(never)]
-fn open_batch(
+/// The wave's batch for a shard. As that is made, one of the shard's followers is chosen, if any is worth
+/// asking. One on this node answers at once.
+#[inline(always)]
+fn batch_for<'a>(
     shard: GroupId,
     wave: &mut Wave,
-    batches: &mut Batches,
-    context: &mut TaskContext,
+    batches: &'a mut Batches,
+    routes: &mut Routes,
     local_ack: LocalAck,
-) -> usize {
-    let (mut confirmation, now) = (Confirmation::ReadIndex, wave.sent_at);
-    if let Some((node, is_local)) = context.routes.follower_to_ask(shard, &context.tuning, now) {
-        if !is_local {
-            let to = Address { node, endpoint: Endpoint::Group(shard) };
-            ask_for_ack(to, wave.request_id, context);
+) -> &'a mut Batch {
+    let mut place = *routes.batch(shard);
+    if !batches.has_at(place, shard) {
+        let (mut confirmation, now) = (Confirmation::ReadIndex, wave.sent.at);
+        if let Some((node, is_local)) = routes.follower_to_ask(shard, now) {
+            if !is_local {
+                batches.questions.push((node, shard));
+            }
+            wave.followers.push(Follower {
+                shard,
+                node,
+                answer: is_local.then(|| local_ack(shard)),
+            });
+            confirmation = Confirmation::FollowerAsked(node);
         }
-        wave.followers.push(Follower { shard, node, answer: is_local.then(|| local_ack(shard)) });
-        confirmation = Confirmation::FollowerAsked(node);
+        place = batches.add(shard, routes.address(shard, now), confirmation);
+        *routes.batch(shard) = place;
     }
-    batches.add(shard, context.routes.address(shard, now), confirmation)
+    batches.get(place)
 }
 
+/// Asks each node once, for all of its shards. Any of its workers can answer for them all.
 #[inline(never)]
-fn ask_for_ack(to: Address, request_id: RequestId, context: &mut TaskContext) {
-    context.outgoing.push(to, &AckRequest { request_id });
+fn ask_for_acks(
+    request_id: RequestId,
+    questions: &mut Vec<(NodeId, GroupId)>,
+    outgoing: &mut Outgoing,
+) {
+    questions.sort_unstable();
+    for question in questions.chunk_by(|a, b| a.0 == b.0) {
+        let shards: SmallVec<[GroupId; 16]> = question.iter().map(|&(_, shard)| shard).collect();
+        let to = Address { node: question[0].0, endpoint: Endpoint::Group(shards[0]) };
+        outgoing.push(to, &AckRequest { request_id, shards: List::of(&shards) });
+    }
+    questions.clear();
 }
 
 #[inline(never)]

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, NodeId, Pressure, coverage,
+    Address, Clock, Endpoint, GroupId, NodeId, Pressure, coverage, prefetch,
     protocol::{Attempt, ToCoordinator, ToShard},
-    records::{Decided, Prepared, ToCoordinatorRef},
+    records::{BatchDone, Decided, Prepared, ToCoordinatorRef},
 };
 
-use super::Coordinator;
-use crate::{context::TaskContext, progress::Progress, tasks::Task};
+use super::{Call, Coordinator};
+use crate::{context::TaskContext, progress::Progress, request_ids::Owner, tasks::Task};
 
 impl Coordinator {
     /// Takes a flat reply from a shard, and the pressure of the workers through which it came.
+    #[inline]
     pub fn receive_ref(
         &mut self,
         from: Address,
@@ -29,7 +30,7 @@ impl Coordinator {
             ToCoordinatorRef::Prepared(it) => self.receive_vote(shard, it, pressure, clock),
             ToCoordinatorRef::Decided(it) => self.receive_commit(shard, it, pressure, clock),
             ToCoordinatorRef::ReadDone(it) => self.receive_reading(shard, it, pressure, clock),
-            ToCoordinatorRef::Ack(it) => self.receive_ack(shard, it, clock),
+            ToCoordinatorRef::Ack(it) => self.receive_acks(shard, it, clock),
             ToCoordinatorRef::ReceiptLogged(it) => self.receive_receipt(shard, it.attempt, clock),
         }
         self.note_news_from(shard, clock);
@@ -44,7 +45,7 @@ impl Coordinator {
     /// A reply may have shown who leads, or have made room.
     #[inline]
     fn note_news_from(&mut self, shard: GroupId, clock: &mut Clock) {
-        if !self.awaiting_leader[usize::from(shard.0)].is_empty() {
+        if *self.context.routes.is_awaited(shard) {
             self.wake_calls_awaiting(shard, clock);
         }
         self.start_admitted(clock);
@@ -198,14 +199,31 @@ impl Coordinator {
         self.context.routes.note_majority(shard, now);
     }
 
-    /// Starts to bring the transaction that this reply is for into the processor's cache.
+    /// Starts to bring what this reply is for into the processor's cache. It has gone cold while it waited.
     #[inline]
     pub fn prefetch_ref(&self, reply: &ToCoordinatorRef) {
-        if let ToCoordinatorRef::Prepared(Prepared { attempt, .. })
-        | ToCoordinatorRef::Decided(Decided { attempt, .. }) = *reply
-            && let Some(index) = self.call_for(attempt.into())
-        {
-            tallyport_model::prefetch(&self.calls[index]);
+        match *reply {
+            ToCoordinatorRef::Prepared(Prepared { attempt, .. })
+            | ToCoordinatorRef::Decided(Decided { attempt, .. }) => {
+                if let Some(Owner::Call(index)) = self.context.ids.owner(attempt.into())
+                    && let Some(call @ Call { task: Task::Write(write), .. }) =
+                        self.calls.get(index as usize)
+                {
+                    prefetch(call);
+                    prefetch(&**write);
+                    write.parts.prefetch();
+                }
+            }
+            ToCoordinatorRef::BatchDone(BatchDone { request_id, members, .. }) => {
+                if let Some(Owner::Wave(wave)) = self.context.ids.owner(request_id) {
+                    let seats = &self.waves.sent[wave as usize].seats;
+                    members
+                        .iter()
+                        .filter_map(|it| seats.get(usize::from(it.number)))
+                        .for_each(prefetch);
+                }
+            }
+            _ => {}
         }
     }
 
@@ -215,6 +233,7 @@ impl Coordinator {
         if self.context.routes.silence(shard, clock.now()) > Duration::ZERO {
             return;
         }
+        *self.context.routes.is_awaited(shard) = false;
         for (index, serial) in std::mem::take(waiting) {
             let call = self.calls.get_mut(index).filter(|call| call.serial == serial);
             if call.is_some_and(|call| call.awaits_leader.take_if(|it| *it == shard).is_some()) {

@@ -35,7 +35,7 @@ impl Coordinator {
     /// each turn goes on reading and refusing requests, however few are admitted. If that counted, the
     /// turns would hold less work for the same fixed cost.
     pub fn relievable(&self, pressure: Pressure) -> Pressure {
-        if self.admission.is_flooded() { Pressure(pressure.0 - pressure.0 / 3) } else { pressure }
+        if self.admission.is_flooded() { Pressure(pressure.0 / 2) } else { pressure }
     }
 
     /// Whether requests wait for the worker's permit, and the links are to blame.

@@ -107,10 +107,10 @@ impl Coordinator {
         let is_merged = matches!(request, Request::MergedRead(_));
         match request {
             Request::Read(steps) | Request::MergedRead(steps)
-                if let Some(shard) =
+                if let Some(shards) =
                     self.admit_to_seat(&steps, &arrival, is_cleared, clock.now()) =>
             {
-                self.seat(arrival, steps, shard, is_merged, clock.now())
+                self.seat(arrival, (steps, is_merged), shards, clock.now())
             }
             other => self.submit_call(arrival, other, clock),
         }
@@ -146,7 +146,8 @@ impl Coordinator {
         let is_unusual = bulk > 0 || steps_of(&request).is_none_or(|it| it.has(Traits::RARE));
         self.last_serial += 1;
         let entry = self.calls.vacant_entry();
-        let (index, task) = (entry.key(), Task::new(request, &self.context, now));
+        let (index, task) =
+            (entry.key(), Task::new(request, &self.context, &mut self.spare_writes, now));
         entry.insert(Call::new(self.last_serial, arrival, task, now)).listed_as = listed_as;
         match is_unusual {
             true => self.start_unusual(index, bulk, clock),

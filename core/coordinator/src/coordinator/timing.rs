@@ -5,19 +5,23 @@ use std::time::Duration;
 use tallyport_model::{Instant, request_stage::RequestStage};
 
 use super::{Call, Coordinator};
-use crate::{Effect, tasks::Task};
+use crate::{
+    Effect,
+    admission::{micros, micros_since},
+    tasks::Task,
+};
 
 impl Coordinator {
     /// Asks for an [`Effect::Slow`] about each request that takes at least this long.
     pub fn set_slow_threshold(&mut self, threshold: Option<Duration>) {
-        self.slow_threshold = threshold;
+        self.slow_micros = threshold.map_or(u32::MAX, micros);
     }
 
     /// Says, before a call's answer, whether it was a batch that met others, and whether it was slow.
     #[inline]
     pub(super) fn report_on(&mut self, index: usize, now: Instant) {
         let Call { submitted, task, .. } = &self.calls[index];
-        let is_slow = self.slow_threshold.is_some_and(|threshold| now >= *submitted + threshold);
+        let is_slow = micros_since(*submitted, now) >= self.slow_micros;
         let is_batch = matches!(task, Task::Write(write) if write.is_batch());
         if is_slow || is_batch {
             self.report_stages(index, is_slow, now);

@@ -12,7 +12,7 @@ use tallyport_model::{
 use super::{Coordinator, submit::Arrival};
 use crate::{
     Effect,
-    admission::{GateId, GateList, Waiter, Who},
+    admission::{GateId, GateList, Waiter, Who, micros},
 };
 
 pub(super) struct Unopened {
@@ -108,7 +108,7 @@ impl Coordinator {
             Request::Read(_) | Request::MergedRead(_) => counters.read_latency.record(age),
             _ => counters.write_latency.record(age),
         }
-        if self.slow_threshold.is_some_and(|threshold| age >= threshold) {
+        if micros(age) >= self.slow_micros {
             let timer = StageTimer::start(RequestStage::Admission, arrival.terms.waited_since(now));
             self.context.effects.push(Effect::Slow { ticket, stages: timer.times_until(now) });
         }

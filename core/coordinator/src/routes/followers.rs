@@ -1,74 +1,85 @@
 //! Which follower a read asks to confirm its shard's leader.
 //!
-//! The choice only affects speed. A follower on the coordinator's own node costs no packet, and
-//! otherwise each node is asked on behalf of the one before it in its replica set. In a very large
-//! cluster only a local follower is asked.
+//! The choice only affects speed. A follower on the coordinator's own node costs no message. Otherwise
+//! each node is asked on behalf of the one before it in its replica set, so the shards that one node leads
+//! share their questions.
 
 use tallyport_model::{GroupId, Instant, NodeId};
 
 use super::Routes;
-use crate::{Tuning, limits::FOLLOWER_AVOIDANCE};
+use crate::limits::FOLLOWER_AVOIDANCE;
+
+/// What a route says of the follower that it names.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Choice {
+    /// The order of the followers is to be worked out.
+    #[default]
+    Unmade,
+    /// The first has lately failed a read, so the choice depends on the time.
+    Avoiding,
+    Nobody,
+    Local,
+    Remote,
+}
 
 #[derive(Default, Clone)]
 pub(super) struct Followers {
-    /// The leader for which `order` was worked out.
-    leader: Option<NodeId>,
     /// Each with whether it is on this node.
     order: [Option<(NodeId, bool)>; 2],
     /// Until when the second is asked in place of the first.
     avoid_first_until: Instant,
 }
 
-impl Followers {
-    pub fn forget_order(&mut self) {
-        self.leader = None;
-    }
-}
-
 impl Routes {
     /// There is none if the leader is on this node, since its own round is then as quick, and is
     /// shared by all of the node's coordinators. It also says whether the follower is on this node.
-    #[inline]
-    pub fn follower_to_ask(
-        &mut self,
-        shard: GroupId,
-        tuning: &Tuning,
-        now: Instant,
-    ) -> Option<(NodeId, bool)> {
-        let leader = self.leader(shard)?;
-        if self.routes[usize::from(shard.0)].followers.leader != Some(leader) {
-            let order = self.order_followers(shard, leader, tuning);
-            let followers = &mut self.routes[usize::from(shard.0)].followers;
-            (followers.leader, followers.order) = (Some(leader), order);
+    #[inline(always)]
+    pub fn follower_to_ask(&mut self, shard: GroupId, now: Instant) -> Option<(NodeId, bool)> {
+        let route = &self.routes[usize::from(shard.0)];
+        match route.choice {
+            Choice::Nobody => None,
+            Choice::Local => Some((NodeId(route.follower), true)),
+            Choice::Remote => Some((NodeId(route.follower), false)),
+            Choice::Unmade | Choice::Avoiding => self.choose_follower(shard, now),
         }
-        let Followers { order, avoid_first_until, .. } =
-            self.routes[usize::from(shard.0)].followers;
-        order[usize::from(now < avoid_first_until)]
+    }
+
+    #[inline(never)]
+    fn choose_follower(&mut self, shard: GroupId, now: Instant) -> Option<(NodeId, bool)> {
+        let (at, leader) = (usize::from(shard.0), self.leader(shard)?);
+        if self.routes[at].choice == Choice::Unmade {
+            self.troubles[at].followers.order = self.order_followers(shard, leader);
+        }
+        let (route, Followers { order, avoid_first_until }) =
+            (&mut self.routes[at], &self.troubles[at].followers);
+        (route.follower, route.choice) = match order[0] {
+            _ if now < *avoid_first_until => (route.follower, Choice::Avoiding),
+            None => (route.follower, Choice::Nobody),
+            Some((node, true)) => (node.0, Choice::Local),
+            Some((node, false)) => (node.0, Choice::Remote),
+        };
+        order[usize::from(now < *avoid_first_until)]
     }
 
     /// The follower's ack was late or of no use, so the next read asks the other one.
     pub fn avoid_follower(&mut self, shard: GroupId, follower: NodeId, now: Instant) {
-        let followers = &mut self.routes[usize::from(shard.0)].followers;
+        let at = usize::from(shard.0);
+        let (route, followers) = (&mut self.routes[at], &mut self.troubles[at].followers);
         let is_first = followers.order[0].is_some_and(|(node, _)| node == follower);
         followers.avoid_first_until = if is_first { now + FOLLOWER_AVOIDANCE } else { now };
+        if route.choice != Choice::Unmade {
+            route.choice = Choice::Avoiding;
+        }
     }
 
     #[cold]
-    fn order_followers(
-        &self,
-        shard: GroupId,
-        leader: NodeId,
-        tuning: &Tuning,
-    ) -> [Option<(NodeId, bool)>; 2] {
+    fn order_followers(&self, shard: GroupId, leader: NodeId) -> [Option<(NodeId, bool)>; 2] {
         let Some(directory) = &self.directory else { return [None; 2] };
         let is_local = |node| directory.is_local(node);
-        if is_local(leader) {
-            return [None; 2];
-        }
-        let may_be_remote = directory.nodes() <= tuning.max_nodes_for_remote_acks;
         let mut nodes = self.replicas(shard);
+        let may_be_remote = directory.nodes() <= self.max_nodes_for_remote_acks;
         // The leader and one follower are no majority of five.
-        if nodes.len() >= 5 {
+        if is_local(leader) || nodes.len() >= 5 {
             return [None; 2];
         }
         nodes.retain(|&node| node != leader && (may_be_remote || is_local(node)));

@@ -39,6 +39,7 @@ use crate::{
     admission::Resource,
     context::TaskContext,
     deadline::Deadline,
+    limits::MAX_SPARE_REQUESTS,
     parts::{Part, Parts},
     progress::Progress,
     routes::Sent,
@@ -114,23 +115,55 @@ enum Phase {
     Committed(Outputs),
 }
 
-impl Write {
+/// Writes that have ended, which are kept for their memory. The latest is likeliest to be in the cache.
+#[derive(Default)]
+#[expect(clippy::vec_box, reason = "each goes to a call as it is")]
+pub struct SpareWrites(Vec<Box<Write>>);
+
+impl SpareWrites {
     #[inline(never)]
-    pub fn new(
+    pub fn make(
+        &mut self,
         steps: Steps,
         idempotency_key: Option<IdempotencyKey>,
         slots: &SlotMap,
         now: Instant,
     ) -> Box<Write> {
         let cost = Cost::of(steps.view());
-        let mut parts = Parts::divide(steps, slots);
-        let receipt =
-            idempotency_key.as_ref().map(|key| parts.find_or_add(Slot::of(&key.id), slots));
+        let mut write = match self.0.pop() {
+            Some(mut write) => {
+                *write = Write::of(std::mem::take(&mut write.parts), cost, now);
+                write
+            }
+            None => Box::new(Write::of(Parts::default(), cost, now)),
+        };
+        write.parts.refill(steps, slots);
+        if let Some(key) = idempotency_key {
+            write.receipt = Some(write.parts.find_or_add(Slot::of(&key.id), slots));
+            write.idempotency_key = Some(key);
+        }
+        write
+    }
+
+    #[inline]
+    pub fn keep(&mut self, mut write: Box<Write>) {
+        let is_plain = write.batch.is_none() && write.unproven_failure.is_none();
+        if self.0.len() < MAX_SPARE_REQUESTS && is_plain && write.parts.is_small() {
+            (write.idempotency_key, write.phase) = (None, Phase::Deciding);
+            self.0.push(write);
+        }
+    }
+}
+
+impl Write {
+    /// A write of these parts, which has no ID yet.
+    #[inline(always)]
+    fn of(parts: Parts, cost: Cost, now: Instant) -> Write {
         let (attempt, zero) = (Attempt::default(), Timestamp(0));
-        Box::new(Write {
+        Write {
             parts,
-            idempotency_key,
-            receipt,
+            idempotency_key: None,
+            receipt: None,
             anchor: 0,
             cost,
             phase: Phase::Idle { until: now },
@@ -156,7 +189,7 @@ impl Write {
             guards: None,
             unproven_failure: None,
             batch: None,
-        })
+        }
     }
 
     /// Attempts after the first.
@@ -420,13 +453,19 @@ impl Write {
     #[inline]
     fn shard_to_hear_from(&self, context: &mut TaskContext, now: Instant) -> Option<GroupId> {
         let must_ask = self.parts.len() == 1 || self.idempotency_key.is_none();
-        let mut is_ready = |shard| match must_ask {
-            // mutant: fresh_shards
-            true => context.reach_recently_heard(shard, now),
-            // mutant: suspected_shards
-            false => context.reach_unless_suspected(shard, now),
-        };
-        self.parts.iter().map(|part| part.shard).filter(|&shard| !is_ready(shard)).min()
+        let mut unready = None;
+        for &Part { shard, .. } in self.parts.iter() {
+            let is_ready = match must_ask {
+                // mutant: fresh_shards
+                true => context.reach_recently_heard(shard, now),
+                // mutant: suspected_shards
+                false => context.reach_unless_suspected(shard, now),
+            };
+            if !is_ready && unready.is_none_or(|least| shard < least) {
+                unready = Some(shard);
+            }
+        }
+        unready
     }
 
     /// A full shard still takes deletes, since they are how it is cured. It takes a receipt only for

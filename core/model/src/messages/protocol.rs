@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::txn::attempt::{Attempt, RequestId, TxnMeta};
 use crate::{
-    Blob, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
+    Blob, GroupId, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
     control::{ControlRequest, ControlResponse},
     key_scan::{KeyScan, Scope},
     read_batch::{BatchResult, Member},
@@ -136,11 +136,13 @@ pub enum ToShard {
         /// Their steps on this shard.
         steps: Steps,
     },
-    /// To a follower, at the same moment as a `Read` goes to its leader. Any node answers with a
+    /// To a follower's node, at the same moment as reads go to the leaders. Any node answers with a
     /// [`ToCoordinator::LeaderAck`].
     LeaderAckRequest {
-        /// The ID of the read.
+        /// The ID of the reads.
         request_id: RequestId,
+        /// All the shards that the node is asked about. The message goes to the first.
+        shards: Vec<GroupId>,
     },
     /// Do you lead? Asked of every replica of a shard that has gone quiet.
     LeaderPing,
@@ -262,6 +264,15 @@ pub struct LeaderAck {
     pub incarnation: u64,
     /// The term in which it follows the leader.
     pub term: u64,
+}
+
+/// The same, with the shard that it is about.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardAck {
+    /// The follower's shard.
+    pub shard: GroupId,
+    /// What the follower says.
+    pub ack: LeaderAck,
 }
 
 impl LeaderAck {
@@ -392,8 +403,8 @@ pub enum ToCoordinator {
     LeaderAck {
         /// The ID of the read.
         request_id: RequestId,
-        /// Missing if the node has no replica that can speak for the shard.
-        ack: Option<LeaderAck>,
+        /// A shard is left out if the node has no replica that can speak for it.
+        acks: Vec<ShardAck>,
     },
     /// This key is wanted exclusively about `heat` times a second, so anchor on it. With no heat,
     /// it is only shared by very many.
@@ -503,7 +514,7 @@ impl ToShard {
             ToShard::FinalizeOutcome { request_id, .. }
             | ToShard::ReadBatch { request_id, .. }
             | ToShard::KeyScan { request_id, .. }
-            | ToShard::LeaderAckRequest { request_id } => request_id.issued_at,
+            | ToShard::LeaderAckRequest { request_id, .. } => request_id.issued_at,
             ToShard::Control { request_id, control } => {
                 request_id.issued_at.max(control.raises_clock_to())
             }

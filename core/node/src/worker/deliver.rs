@@ -9,7 +9,7 @@ use tallyport_model::{
     frame::Frame,
     placement,
     protocol::ToCoordinator,
-    records::{Ack, AckRequest, Record, ToCoordinatorRef, ToShardRef},
+    records::{Record, ToCoordinatorRef, ToShardRef},
     told_time::SentTimes,
 };
 use tallyport_shard::Prefetch;
@@ -179,9 +179,8 @@ impl Worker {
             return false;
         }
         match (from.endpoint, &*request) {
-            (Endpoint::Coordinator(_), &ToShardRef::AckRequest(AckRequest { request_id })) => {
-                let ack = self.replica_set.get(shard).and_then(|replica| replica.raft.leader_ack());
-                ctx.router.send_flat(to, from, &Ack { request_id, ack });
+            (Endpoint::Coordinator(_), ToShardRef::AckRequest(question)) => {
+                ctx.coordinator_host.local_acks.answer(question, (to, from), &mut ctx.router);
             }
             (Endpoint::Coordinator(_) | Endpoint::Group(_), _) if shard != GroupId::MAP => {
                 if let Some(confirmation) = request.confirmation_mut() {

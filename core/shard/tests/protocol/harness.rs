@@ -494,8 +494,15 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
             }
             while let Some(Letter { from, to, message }) = self.wire.pop_front() {
                 match (to, message) {
-                    (_, Message::Shard(ToShard::LeaderAckRequest { request_id })) => {
-                        let ack = ToCoordinator::LeaderAck { request_id, ack: self.follower_ack };
+                    (_, Message::Shard(ToShard::LeaderAckRequest { request_id, shards })) => {
+                        let ack_of = |shard| {
+                            Some(tallyport_model::protocol::ShardAck {
+                                shard,
+                                ack: self.follower_ack?,
+                            })
+                        };
+                        let acks = shards.into_iter().filter_map(ack_of).collect();
+                        let ack = ToCoordinator::LeaderAck { request_id, acks };
                         self.wire.push_back(Letter {
                             from: to,
                             to: from,

@@ -50,7 +50,11 @@ impl Write {
         (self.phase, self.above) = (Phase::Preparing { since: now }, attempt.start_ts);
         self.guards.iter_mut().for_each(|guards| guards.check = None);
         if self.parts.len() > 1 {
-            self.ask_anchor_for_majority(context, now);
+            // An answer that is on its way will show the anchor's majority as well as a ping would.
+            // It may be waiting for a lock, though, which is no risk to take while holding a hot key.
+            if self.is_contended || !context.routes.owes_answer(self.parts[self.anchor].shard) {
+                self.ask_anchor_for_majority(context, now);
+            }
             self.send_prepares(deadline, context, now);
         }
     }

@@ -275,7 +275,12 @@ mod tests {
     #[test]
     fn a_transaction_whose_decide_is_under_way_cannot_be_shed() {
         let context = TaskContext::new(1, Tuning::default());
-        let mut write = Write::new(Steps::new(), None, &SlotMap::even(2), Instant(0));
+        let mut write = crate::tasks::write::SpareWrites::default().make(
+            Steps::new(),
+            None,
+            &SlotMap::even(2),
+            Instant(0),
+        );
         (write.attempts, write.phase) = (1, Phase::Deciding);
         let progress = write.shed(Answer::Overloaded, &context);
         assert!(matches!(progress, Progress::Done(Answer::Unknown)));

@@ -6,8 +6,8 @@
 use std::{collections::BTreeSet, fmt};
 
 use crate::{
-    Blob, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
-    protocol::{Attempt, Confirmation, LeaderAck, ReadPass, RequestId, TxnMeta},
+    Blob, GroupId, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
+    protocol::{Attempt, Confirmation, LeaderAck, ReadPass, RequestId, ShardAck, TxnMeta},
     read_batch::Member,
     step::{Lifetimes, OutputsRef, StepsRef},
 };
@@ -59,6 +59,7 @@ macro_rules! fields {
 pub(super) use fields;
 
 fields!(Slot { 0 });
+fields!(GroupId { 0 });
 fields!(TimeLeft { 0 });
 fields!(NodeId { 0 });
 fields!(ReplicaId { 0 });
@@ -66,6 +67,7 @@ fields!(Attempt { start_ts, incarnation });
 fields!(RequestId { issued_at, incarnation });
 fields!(TxnMeta { attempt, first_start_ts, anchor });
 fields!(LeaderAck { replica, incarnation, term });
+fields!(ShardAck { shard, ack });
 fields!(Lifetimes { soonest, expired });
 fields!(Member { number, steps, is_alone, time_left });
 
@@ -207,6 +209,14 @@ pub trait Item: for<'a> Field<'a> {
 
 impl Item for Slot {
     const BYTES: usize = 2;
+}
+
+impl Item for GroupId {
+    const BYTES: usize = 2;
+}
+
+impl Item for ShardAck {
+    const BYTES: usize = 26;
 }
 
 impl Item for Member {

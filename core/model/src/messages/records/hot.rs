@@ -13,8 +13,8 @@ use super::{
 #[cfg(doc)]
 use crate::protocol::{ToCoordinator, ToShard};
 use crate::{
-    Endpoint, Slot, TimeLeft, Timestamp,
-    protocol::{Attempt, Confirmation, LeaderAck, ReadPass, RequestId, TxnMeta},
+    Endpoint, GroupId, Slot, TimeLeft, Timestamp,
+    protocol::{Attempt, Confirmation, LeaderAck, ReadPass, RequestId, ShardAck, TxnMeta},
     read_batch::Member,
     step::{Lifetimes, OutputsRef, StepsRef, UnixMillis},
     transport::Handling,
@@ -91,7 +91,7 @@ views! {
         4 => Resolved: |_| Handling::NOTICE.difference(Handling::URGENT),
         5 => Read<'a>: |_| Handling::NEW_WORK,
         6 => ReadBatch<'a>: |_| Handling::NEW_WORK,
-        7 => AckRequest: |_| Handling::NEW_WORK,
+        7 => AckRequest<'a>: |_| Handling::NEW_WORK,
     }
 }
 
@@ -102,7 +102,7 @@ views! {
         2 => Decided<'a>: |_| Handling::NOTICE,
         3 => ReadDone<'a>: |_| Handling::VALUES,
         4 => BatchDone<'a>: |_| Handling::VALUES,
-        5 => Ack: |_| Handling::NOTICE,
+        5 => Ack<'a>: |_| Handling::NOTICE,
         6 => ReceiptLogged: |_| Handling::NOTICE,
     }
 }
@@ -177,7 +177,7 @@ flat! {
 
 flat! {
     /// A [`ToShard::LeaderAckRequest`].
-    AckRequest { request_id: RequestId }
+    AckRequest<'a> { request_id: RequestId, shards: List<'a, GroupId> }
 }
 
 flat! {
@@ -222,7 +222,7 @@ flat! {
 
 flat! {
     /// A [`ToCoordinator::LeaderAck`].
-    Ack { request_id: RequestId, ack: Option<LeaderAck> }
+    Ack<'a> { request_id: RequestId, acks: List<'a, ShardAck> }
 }
 
 flat! {

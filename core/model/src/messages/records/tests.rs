@@ -81,7 +81,10 @@ fn requests() -> Vec<ToShard> {
             members: vec![MEMBER; 2],
             steps: steps(),
         },
-        ToShard::LeaderAckRequest { request_id },
+        ToShard::LeaderAckRequest {
+            request_id,
+            shards: vec![crate::GroupId(3), crate::GroupId(700)],
+        },
     ];
     requests.extend(reads.map(read));
     requests
@@ -103,7 +106,12 @@ fn replies() -> Vec<ToCoordinator> {
         ToCoordinator::Decided { attempt, result: Ok(WriteResult { at, outputs: outputs() }) },
         ToCoordinator::Read { request_id, result: Ok(read) },
         ToCoordinator::ReadBatch { request_id, result: batch },
-        ToCoordinator::LeaderAck { request_id, ack: required_ack },
+        ToCoordinator::LeaderAck {
+            request_id,
+            acks: Vec::from_iter(
+                required_ack.map(|ack| crate::protocol::ShardAck { shard: crate::GroupId(3), ack }),
+            ),
+        },
         ToCoordinator::ReceiptLogged { attempt },
     ]
 }

@@ -76,8 +76,8 @@ impl ToShard {
                 let (members, steps) = (List::of(members), steps.view());
                 ToShardRef::ReadBatch(ReadBatch { request_id, confirmation, members, steps })
             }
-            ToShard::LeaderAckRequest { request_id } => {
-                ToShardRef::AckRequest(AckRequest { request_id })
+            ToShard::LeaderAckRequest { request_id, ref shards } => {
+                ToShardRef::AckRequest(AckRequest { request_id, shards: List::of(shards) })
             }
             _ => return None,
         };
@@ -132,8 +132,8 @@ impl ToShardRef<'_> {
                 let (members, steps) = (members.to_vec(), steps.to_steps());
                 ToShard::ReadBatch { request_id, confirmation, members, steps }
             }
-            ToShardRef::AckRequest(AckRequest { request_id }) => {
-                ToShard::LeaderAckRequest { request_id }
+            ToShardRef::AckRequest(AckRequest { request_id, shards }) => {
+                ToShard::LeaderAckRequest { request_id, shards: shards.to_vec() }
             }
         }
     }
@@ -183,8 +183,8 @@ impl ToCoordinator {
                     outputs,
                 })
             }
-            ToCoordinator::LeaderAck { request_id, ack } => {
-                ToCoordinatorRef::Ack(Ack { request_id, ack })
+            ToCoordinator::LeaderAck { request_id, ref acks } => {
+                ToCoordinatorRef::Ack(Ack { request_id, acks: List::of(acks) })
             }
             ToCoordinator::ReceiptLogged { attempt } => {
                 ToCoordinatorRef::ReceiptLogged(ReceiptLogged { attempt })
@@ -225,8 +225,8 @@ impl ToCoordinatorRef<'_> {
                 let result = BatchResult { members, outputs, expired, required_ack };
                 ToCoordinator::ReadBatch { request_id, result }
             }
-            ToCoordinatorRef::Ack(Ack { request_id, ack }) => {
-                ToCoordinator::LeaderAck { request_id, ack }
+            ToCoordinatorRef::Ack(Ack { request_id, acks }) => {
+                ToCoordinator::LeaderAck { request_id, acks: acks.to_vec() }
             }
             ToCoordinatorRef::ReceiptLogged(ReceiptLogged { attempt }) => {
                 ToCoordinator::ReceiptLogged { attempt }
