@@ -14,7 +14,7 @@ use tallyport_model::{
     },
     read_batch::BatchResult,
     request::{Answer, IdempotencyKey, Request, Ticket},
-    step::{Op, Output, Outputs, Step, Steps},
+    step::{Lifetimes, Op, Output, Outputs, Step, Steps},
 };
 
 use crate::common::{Effect, effects_of};
@@ -174,9 +174,18 @@ fn commit(attempt: Attempt) -> ToCoordinator {
 
 #[test]
 fn a_repeated_reply_to_a_batch_does_not_answer_the_read_that_has_taken_a_members_place() {
+    // A read that has used most of its time has a call, and any other has a seat.
+    [0, 1600].into_iter().for_each(repeat_a_reply_to_reads_of_this_age);
+}
+
+fn repeat_a_reply_to_reads_of_this_age(millis: u64) {
     let mut rig = Rig::new(Tuning::default());
+    rig.pass(millis);
     let read_both = |rig: &mut Rig, value| {
-        rig.submit(Request::Read(steps(&KEYS, Op::Get { field: None }, true)));
+        let read = Request::Read(steps(&KEYS, Op::Get { field: None }, true));
+        rig.tickets += 1;
+        rig.coordinator.submit_since(Instant(0), Ticket(rig.tickets), read, &mut rig.clock);
+        rig.end_turn();
         rig.take(|_, message| Some(reply_to_batch(message, value, None)?.1))
     };
     // This read is never answered, and keeps the first wave alive.
@@ -199,6 +208,59 @@ fn a_read_of_two_shards_asks_both() {
     rig.submit(Request::Read(steps(&KEYS, Op::Get { field: None }, true)));
     let asked = rig.take(|to, message| reply_to_batch(message, 0, None).map(|_| to.endpoint));
     assert_eq!(asked, [0, 1].map(|shard| Endpoint::Group(GroupId(shard))));
+}
+
+/// Reads both keys. Returns the wave's ID, and replies in which each shard gives its own number.
+fn read_both(rig: &mut Rig, required_ack: Option<LeaderAck>) -> (RequestId, [ToCoordinator; 2]) {
+    rig.submit(Request::Read(steps(&KEYS, Op::Get { field: None }, true)));
+    let batches = rig.sent.iter().filter(|(_, it)| matches!(it, ToShard::ReadBatch { .. }));
+    let replies = batches.zip(0..).filter_map(|((_, it), shard)| reply_to_batch(it.clone(), shard, required_ack));
+    let [(request_id, first), (_, second)] = Vec::from_iter(replies).try_into().unwrap();
+    (request_id, [first, second])
+}
+
+#[test]
+fn a_seated_read_takes_each_shards_outputs_once_and_puts_them_in_order() {
+    let mut rig = Rig::new(Tuning::default());
+    let (_, [first, second]) = read_both(&mut rig, None);
+    [(1, second.clone()), (1, second), (0, first)].into_iter().for_each(|(shard, it)| rig.hear(shard, it));
+    assert_eq!(rig.values(), [0, 1].map(Output::Integer));
+}
+
+#[test]
+fn a_read_that_leaves_its_seat_keeps_what_its_other_shards_have_said() {
+    for (expired, values, passes) in [(None, vec![Output::Integer(0), Output::Nil], 0), (Some(9), vec![], 2)] {
+        let mut rig = Rig::new(Tuning::default());
+        let (wave, [mut first, _]) = read_both(&mut rig, None);
+        let ToCoordinator::ReadBatch { result, .. } = &mut first else { unreachable!() };
+        result.expired = expired;
+        rig.hear(0, first);
+        let (at, outputs) = (wave.issued_at, Some([Output::Nil].into()));
+        let lifetimes = Lifetimes { soonest: Some(9), expired: None };
+        let result = Ok(ReadResult { at, newest: at, outputs, lifetimes, required_ack: None });
+        rig.hear(1, ToCoordinator::Read { request_id: wave.of_member(0), result });
+        let further = rig.take(|_, it| matches!(it, ToShard::Read { .. }).then_some(())).len();
+        assert_eq!((rig.values(), further), (values, passes));
+    }
+}
+
+#[test]
+fn one_question_asks_a_node_about_all_of_its_shards_and_each_ack_confirms_only_its_own() {
+    for (acked, values, rounds) in [(vec![0, 1], 2, vec![]), (vec![0], 0, vec![1])] {
+        let mut rig = Rig::new(Tuning::default());
+        let (request_id, replies) = read_both(&mut rig, Some(ACK));
+        let questions = rig.take(|to, message| match message {
+            ToShard::LeaderAckRequest { shards, .. } => Some((to.node, shards)),
+            _ => None,
+        });
+        assert_eq!(questions, [(NodeId(2), vec![GroupId(0), GroupId(1)])]);
+        (0..2).zip(replies).for_each(|(shard, reply)| rig.hear(shard, reply));
+        let acks = acked.into_iter().map(|it| ShardAck { shard: GroupId(it), ack: ACK }).collect();
+        rig.hear_from(2, 0, ToCoordinator::LeaderAck { request_id, acks });
+        let asked = rig.take(|to, it| matches!(it, ToShard::Read { .. }).then_some(to.endpoint));
+        let rounds = Vec::from_iter(rounds.into_iter().map(|it| Endpoint::Group(GroupId(it))));
+        assert_eq!((rig.values().len(), asked), (values, rounds));
+    }
 }
 
 #[test]
@@ -269,10 +331,13 @@ fn a_quiet_read_goes_to_a_new_leader_at_once() {
     let mut rig = Rig::new(Tuning::default());
     rig.read(1, None);
     rig.submit(Request::Read(steps(&KEYS, Op::Get { field: None }, true)));
+    // This one has a call, since it is not simple.
+    rig.submit(Request::Read(steps(&KEYS, Op::Get { field: None }, false)));
+    rig.sent.clear();
     rig.hear_from(3, 0, ToCoordinator::LeaderPong);
     rig.pass(1);
     let asked = rig.take(|to, it| matches!(it, ToShard::Read { .. }).then_some(to.node));
-    assert_eq!(asked, [NodeId(3); 2]);
+    assert_eq!(asked, [NodeId(3); 3]);
 }
 
 #[test]
