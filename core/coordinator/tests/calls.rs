@@ -214,7 +214,9 @@ fn a_read_of_two_shards_asks_both() {
 fn read_both(rig: &mut Rig, required_ack: Option<LeaderAck>) -> (RequestId, [ToCoordinator; 2]) {
     rig.submit(Request::Read(steps(&KEYS, Op::Get { field: None }, true)));
     let batches = rig.sent.iter().filter(|(_, it)| matches!(it, ToShard::ReadBatch { .. }));
-    let replies = batches.zip(0..).filter_map(|((_, it), shard)| reply_to_batch(it.clone(), shard, required_ack));
+    let replies = batches
+        .zip(0..)
+        .filter_map(|((_, it), shard)| reply_to_batch(it.clone(), shard, required_ack));
     let [(request_id, first), (_, second)] = Vec::from_iter(replies).try_into().unwrap();
     (request_id, [first, second])
 }
@@ -223,13 +225,17 @@ fn read_both(rig: &mut Rig, required_ack: Option<LeaderAck>) -> (RequestId, [ToC
 fn a_seated_read_takes_each_shards_outputs_once_and_puts_them_in_order() {
     let mut rig = Rig::new(Tuning::default());
     let (_, [first, second]) = read_both(&mut rig, None);
-    [(1, second.clone()), (1, second), (0, first)].into_iter().for_each(|(shard, it)| rig.hear(shard, it));
+    [(1, second.clone()), (1, second), (0, first)]
+        .into_iter()
+        .for_each(|(shard, it)| rig.hear(shard, it));
     assert_eq!(rig.values(), [0, 1].map(Output::Integer));
 }
 
 #[test]
 fn a_read_that_leaves_its_seat_keeps_what_its_other_shards_have_said() {
-    for (expired, values, passes) in [(None, vec![Output::Integer(0), Output::Nil], 0), (Some(9), vec![], 2)] {
+    for (expired, values, passes) in
+        [(None, vec![Output::Integer(0), Output::Nil], 0), (Some(9), vec![], 2)]
+    {
         let mut rig = Rig::new(Tuning::default());
         let (wave, [mut first, _]) = read_both(&mut rig, None);
         let ToCoordinator::ReadBatch { result, .. } = &mut first else { unreachable!() };

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, LinkWait, Tuning};
 use tallyport_model::{
-    Address, Blob, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, SlotMap, Timestamp,
+    Address, Blob, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, SlotMap,
+    Timestamp,
     protocol::{ToCoordinator, ToShard},
     read_batch::BatchResult,
     records::Recipient,
@@ -88,7 +89,9 @@ impl Rig {
             self.end_turn();
             self.millis += 1;
             self.clock.advance(Instant(0) + Duration::from_millis(self.millis));
-            while let Some(entry) = self.replies.first_entry().filter(|it| it.key().0 <= self.millis) {
+            while let Some(entry) =
+                self.replies.first_entry().filter(|it| it.key().0 <= self.millis)
+            {
                 let (from, reply, pressure) = entry.remove();
                 self.coordinator.receive(from, reply, pressure, &mut self.clock);
             }
@@ -102,13 +105,19 @@ impl Rig {
 
     /// Offers so many reads a millisecond to the shards in turn.
     fn run_evenly(&mut self, millis: u64, reads: usize) {
-        self.run(millis, |rig| (0..reads).for_each(|_| rig.read(rig.asked.len() % rig.keys.len(), false)));
+        self.run(millis, |rig| {
+            (0..reads).for_each(|_| rig.read(rig.asked.len() % rig.keys.len(), false))
+        });
     }
 
     fn end_turn(&mut self) {
         self.coordinator.send_reads(&mut self.clock, |_| None);
         for sent in self.coordinator.outgoing().take_messages() {
-            let (Recipient::At(to @ Address { endpoint: Endpoint::Group(shard), .. }), Message::Shard(message)) = sent else {
+            let (
+                Recipient::At(to @ Address { endpoint: Endpoint::Group(shard), .. }),
+                Message::Shard(message),
+            ) = sent
+            else {
                 panic!("{sent:?} is for no shard");
             };
             let Manner(millis, pressure) = self.manners[usize::from(shard.0)];
@@ -116,12 +125,19 @@ impl Rig {
                 ToShard::ReadBatch { request_id, members, .. } => {
                     self.sent += members.len();
                     let outputs = members.iter().map(|_| Output::Nil).collect();
-                    let result = BatchResult { members, outputs, expired: None, required_ack: None };
-                    let reply = (to, ToCoordinator::ReadBatch { request_id, result }, Pressure(pressure));
+                    let result =
+                        BatchResult { members, outputs, expired: None, required_ack: None };
+                    let reply =
+                        (to, ToCoordinator::ReadBatch { request_id, result }, Pressure(pressure));
                     self.replies.insert((self.millis + millis, self.sent), reply);
                 }
                 ToShard::LeaderPing => {
-                    self.coordinator.receive(to, ToCoordinator::LeaderPong, Pressure(0), &mut self.clock);
+                    self.coordinator.receive(
+                        to,
+                        ToCoordinator::LeaderPong,
+                        Pressure(0),
+                        &mut self.clock,
+                    );
                 }
                 _ => {}
             }
@@ -137,7 +153,11 @@ impl Rig {
 
     /// The answers of those that were asked from then on, and that `is_chosen`.
     fn answers(&self, from: u64, is_chosen: impl Fn(&Asked) -> bool) -> Vec<(bool, u64)> {
-        self.asked.iter().filter(|it| it.at >= from && is_chosen(it)).filter_map(|it| it.answer).collect()
+        self.asked
+            .iter()
+            .filter(|it| it.at >= from && is_chosen(it))
+            .filter_map(|it| it.answer)
+            .collect()
     }
 
     fn waiting(&self) -> usize {
@@ -156,7 +176,8 @@ fn served(answers: &[(bool, u64)]) -> usize {
 
 #[test]
 fn long_and_uneven_round_trips_make_nobody_wait() {
-    let (mut rig, mut random) = (Rig::new(4, Manner(0, 0), Tuning::default()), fastrand::Rng::with_seed(1));
+    let (mut rig, mut random) =
+        (Rig::new(4, Manner(0, 0), Tuning::default()), fastrand::Rng::with_seed(1));
     let mut waiting = 0;
     rig.run(8000, |rig| {
         rig.manners.fill_with(|| Manner(random.u64(150..370), 30));
@@ -172,7 +193,8 @@ fn a_weak_shard_has_no_request_delayed_or_refused_that_does_not_need_it() {
     rig.run_evenly(3000, 8);
     rig.manners[0].1 = 140;
     rig.run_evenly(10_000, 8);
-    let (weak, others) = (rig.answers(5000, |it| it.shard == 0), rig.answers(3000, |it| it.shard > 0));
+    let (weak, others) =
+        (rig.answers(5000, |it| it.shard == 0), rig.answers(3000, |it| it.shard > 0));
     assert!(rig.coordinator.is_shedding() && served(&weak) < weak.len() / 2);
     assert!(others.iter().all(|&answer| answer == (true, 100)));
 
@@ -203,7 +225,9 @@ fn with_late_links(mean: u64, agreed: u64, reads: usize) -> Rig {
     rig.wait_on_links(0, 0);
     rig.run(20_000, |rig| (0..u64::from(rig.millis % 10 == 0)).for_each(|_| rig.read(0, false)));
     rig.wait_on_links(mean, agreed);
-    rig.run(300, |rig| (0..reads * usize::from(rig.millis % 10 == 0)).for_each(|it| rig.read(it, false)));
+    rig.run(300, |rig| {
+        (0..reads * usize::from(rig.millis % 10 == 0)).for_each(|it| rig.read(it, false))
+    });
     rig
 }
 
@@ -299,5 +323,8 @@ fn in_an_overload_a_request_of_low_priority_is_refused_first() {
     });
     let [players, job] = [false, true].map(|is_low| rig.answers(1000, |it| it.is_low == is_low));
     assert!(served(&players) > players.len() / 2);
-    assert!(!job.is_empty() && job.iter().all(|&(is_served, wait)| !is_served && wait < 100), "{job:?}");
+    assert!(
+        !job.is_empty() && job.iter().all(|&(is_served, wait)| !is_served && wait < 100),
+        "{job:?}"
+    );
 }

@@ -99,6 +99,8 @@ pub struct Cluster {
     /// The newest that any node has.
     pub map: Option<Arc<ShardMap>>,
     pub max_packets: u64,
+    /// Whether the reads and writes that are now sent have low priority.
+    pub is_low_priority: bool,
     /// The longest turn, and its machine, since this was last taken.
     pub longest_turn: (Duration, usize),
     /// While this is set, a load too large to check is being counted. Answers go here and not into
@@ -168,6 +170,7 @@ impl Cluster {
             forgotten_calls: Vec::new(),
             map: None,
             max_packets: MAX_PACKETS,
+            is_low_priority: false,
             longest_turn: Default::default(),
             unchecked_answers: None,
             last_small_piece: Time::default(),
@@ -477,7 +480,20 @@ impl Cluster {
         processes.map(|process| process.slowest_clock(self.now + TURN)).min().unwrap_or_default()
     }
 
-    fn submit(&mut self, index: usize, worker: usize, call: usize, request: Request) -> usize {
+    fn submit(&mut self, index: usize, worker: usize, call: usize, mut request: Request) -> usize {
+        // Where the windows are narrow enough for requests to wait, some of them have low priority.
+        let is_mixed_in = self.setup.tuning.coordinator.max_window <= 4 && call.is_multiple_of(5);
+        if (self.is_low_priority || is_mixed_in)
+            && matches!(request, Request::Read(_) | Request::Write { .. })
+        {
+            let (begun, inner) = (tallyport_model::Instant(u64::MAX), Box::new(request));
+            request = Request::Continuation {
+                begun,
+                is_pipelined: false,
+                is_low_priority: true,
+                request: inner,
+            };
+        }
         say!(self, "m{index} call {call} {request:?} for {:?}", self.history.calls[call].exchanges);
         self.history.calls[call].machine = Some(index);
         let turn = self.soon();

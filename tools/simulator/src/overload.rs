@@ -15,6 +15,8 @@ mod clients;
 mod congestion;
 #[cfg(test)]
 mod node_loss;
+#[cfg(test)]
+mod one_queue;
 mod scenario;
 mod traffic;
 mod usage;

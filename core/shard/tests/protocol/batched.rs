@@ -15,7 +15,7 @@ use tallyport_model::protocol::LeaderAck;
 use self::harness::{FOLLOWER_ACK, Harness, Kind::*, TRANSFER, WAITING};
 
 #[test]
-fn a_turns_reads_share_one_message_and_one_ack_for_each_shard() {
+fn a_turns_reads_share_one_message_for_each_shard_and_one_question_for_each_follower() {
     let mut harness = Harness::new();
     assert_eq!(harness.run("SET a1.x 1, SET b 2"), "ok");
     harness.add_followers();
@@ -24,7 +24,7 @@ fn a_turns_reads_share_one_message_and_one_ack_for_each_shard() {
     let reads = lines.map(|line| harness.send_in_this_turn(line));
     assert_eq!(reads.map(|read| harness.wait(read)), ["10", "2 1 2", "nil", "2"]);
     let sent = [Read, LeaderAckRequest, BatchReading, Reading].map(|kind| harness.sent(kind));
-    assert_eq!(sent, [2, 2, 2, 0]);
+    assert_eq!(sent, [2, 1, 2, 0]);
 }
 
 #[test]

@@ -276,7 +276,7 @@ fn a_read_whose_ack_is_lost_is_confirmed_by_a_round() {
     harness.pass(5);
     assert_eq!(harness.answer(read), WAITING);
     harness.pass(20);
-    assert_eq!((harness.answer(read), harness.sent(LeaderAckRequest)), ("10 10".into(), 2));
+    assert_eq!((harness.answer(read), harness.sent(LeaderAckRequest)), ("10 10".into(), 1));
 }
 
 #[test]

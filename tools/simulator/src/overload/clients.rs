@@ -70,6 +70,9 @@ pub struct Clients {
     pub waiting: usize,
     /// Bystanders a second.
     pub bystander_rate: f64,
+    /// If it is not zero, the bystanders are a job of low priority, with so many requests always under way.
+    pub job_callers: usize,
+    bystanders_waiting: usize,
     /// A machine that clients no longer call, although it runs.
     pub avoided: Option<usize>,
     traffic: Traffic,
@@ -84,7 +87,20 @@ impl Clients {
     pub fn new(traffic: Traffic, rng: SeededRng) -> Clients {
         let (all, callers, timers) = Default::default();
         let (arrivals, waiting, bystander_rate, avoided) = Default::default();
-        Clients { all, arrivals, waiting, bystander_rate, avoided, traffic, rng, callers, timers }
+        let (job_callers, bystanders_waiting) = (0, 0);
+        Clients {
+            all,
+            arrivals,
+            waiting,
+            bystander_rate,
+            job_callers,
+            bystanders_waiting,
+            avoided,
+            traffic,
+            rng,
+            callers,
+            timers,
+        }
     }
 
     /// Runs the cluster for this long under this load.
@@ -108,6 +124,9 @@ impl Clients {
             }
             while matches!(load, Load::Closed(most) if self.waiting < most) {
                 self.arrive(cluster.now, Kind::Persistent);
+            }
+            while self.bystanders_waiting < self.job_callers {
+                self.arrive(cluster.now, Kind::Bystander);
             }
             while let Some(&(due, client)) = self.timers.first().filter(|it| it.0 <= cluster.now) {
                 self.timers.remove(&(due, client));
@@ -165,6 +184,7 @@ impl Clients {
 
     fn arrive(&mut self, now: Time, kind: Kind) {
         let request = if kind == Kind::Bystander {
+            self.bystanders_waiting += 1;
             self.traffic.next_of_bystander()
         } else {
             (self.arrivals, self.waiting) = (self.arrivals + 1, self.waiting + 1);
@@ -182,7 +202,9 @@ impl Clients {
             return self.leave(number);
         }
         let request = client.request.clone().expect("only a client that waits has a timer");
+        cluster.is_low_priority = self.job_callers > 0 && client.kind == Kind::Bystander;
         self.callers.insert(cluster.request(self.rng.pick(machines), request), number);
+        cluster.is_low_priority = false;
         self.send_again_at(number, cluster.now + RESEND_AFTER);
     }
 
@@ -226,6 +248,7 @@ impl Clients {
         self.timers.remove(&(client.send_at, number));
         client.request = None;
         self.waiting -= usize::from(client.kind != Kind::Bystander);
+        self.bystanders_waiting -= usize::from(client.kind == Kind::Bystander);
     }
 }
 
