@@ -1,7 +1,7 @@
 # Reads in two round trips, with no lease
 
 **Conclusion.** A coordinator asks a follower for its term while it asks the leader for the values, so a read takes two round trips from any node, the client's included.
-The leader names the answer that is enough, and the coordinator only compares. In a cluster of more than 64 nodes a remote follower is not asked, because there it costs too many packets.
+The leader names the answer that is enough, and the coordinator only compares. A follower is asked at every size of cluster, now that messages share the packets of [the grid](grid.md), and one question to a node names all of its shards.
 A follower on the coordinator's own node is [now asked without a message](read-batches.md), and one ack serves a whole batch of reads.
 
 **The problem.** A leader may answer a read only if it had no successor when the read began. A ReadIndex round shows that, but it starts when the read arrives, so it is a third round trip.

@@ -21,11 +21,11 @@ pub trait Directory: Send + Sync {
     fn cluster(&self) -> ClusterId {
         ClusterId(0)
     }
-    /// How many nodes the cluster has. It only decides whom a read asks.
+    /// How many nodes the cluster has. It only paces the pings of leaders.
     fn nodes(&self) -> usize {
         1
     }
-    /// Whether the coordinator runs on this node. That too only decides whom a read asks.
+    /// Whether the coordinator runs on this node. That only decides whom a read asks.
     fn is_local(&self, _node: NodeId) -> bool {
         false
     }
@@ -88,9 +88,6 @@ pub struct Tuning {
     pub pin_renewal_interval: Duration,
     /// How often the coordinator checks all of these timers.
     pub sweep_interval: Duration,
-    /// In a cluster of more nodes than this, a read asks no follower on another node. So many links
-    /// are too quiet to share packets, and two more would cost more than the round trip is worth.
-    pub max_nodes_for_remote_acks: usize,
     /// A write of more bytes than this is large.
     pub large: usize,
     /// How many bytes of large writes may be under way, and how many of large replies.
@@ -137,7 +134,6 @@ impl Default for Tuning {
             ordered_wound_grace: ms(50),
             pin_renewal_interval: ms(1000),
             sweep_interval: ms(10),
-            max_nodes_for_remote_acks: 64,
             large: 128 << 10,
             large_bytes_limit: 2 << 20,
             backup_pages_mib: 16,

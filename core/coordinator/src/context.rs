@@ -52,12 +52,10 @@ pub struct TaskContext {
 
 impl TaskContext {
     pub fn new(incarnation: u64, tuning: Tuning) -> TaskContext {
-        let mut routes = Routes::default();
-        routes.max_nodes_for_remote_acks = tuning.max_nodes_for_remote_acks;
         TaskContext {
             bearable_commit: tuning.reply_timeout / COMMITS_PER_REPLY,
             tuning,
-            routes,
+            routes: Routes::default(),
             hot_keys: HotKeys::default(),
             recent_attempts: RecentAttempts::default(),
             check_budget: CheckBudget::default(),

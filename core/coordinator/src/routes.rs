@@ -34,8 +34,6 @@ pub struct Routes {
     pub slots: SlotMap,
     /// How much longer than usual any shard's reply is awaited, because the whole cluster is late.
     pub grace: Duration,
-    /// See [`Tuning::max_nodes_for_remote_acks`].
-    pub max_nodes_for_remote_acks: usize,
     routes: Vec<Route>,
     troubles: Vec<Trouble>,
     epoch: Epoch,

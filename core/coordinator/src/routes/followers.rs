@@ -77,12 +77,11 @@ impl Routes {
         let Some(directory) = &self.directory else { return [None; 2] };
         let is_local = |node| directory.is_local(node);
         let mut nodes = self.replicas(shard);
-        let may_be_remote = directory.nodes() <= self.max_nodes_for_remote_acks;
         // The leader and one follower are no majority of five.
         if is_local(leader) || nodes.len() >= 5 {
             return [None; 2];
         }
-        nodes.retain(|&node| node != leader && (may_be_remote || is_local(node)));
+        nodes.retain(|&node| node != leader);
         nodes.sort_by_key(|&node| (!is_local(node), node < leader, node));
         [0, 1].map(|place| nodes.get(place).map(|&node| (node, is_local(node))))
     }

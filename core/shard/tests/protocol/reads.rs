@@ -280,13 +280,6 @@ fn a_read_whose_ack_is_lost_is_confirmed_by_a_round() {
 }
 
 #[test]
-fn a_read_in_a_very_large_cluster_asks_no_remote_follower() {
-    let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_nodes_for_remote_acks = 0);
-    harness.add_followers();
-    assert_eq!((harness.run("GET b"), harness.sent(LeaderAckRequest)), ("10".into(), 0));
-}
-
-#[test]
 fn a_late_ack_confirms_the_read_that_asked_for_it_and_no_other() {
     let mut harness = Harness::new();
     harness.add_followers();
