@@ -70,6 +70,7 @@ use self::{
 use crate::{
     ClientLoad, Stream,
     spool::Progress,
+    usage::UsageTable,
     wire::{Spools, Wire},
 };
 
@@ -152,6 +153,7 @@ pub struct Clients<S> {
     calls: Calls,
     /// How many connections have ever joined the table.
     seats: u64,
+    usage: UsageTable,
     /// The commands that `load` does not include yet.
     commands: u64,
     evicted: u64,
@@ -204,6 +206,7 @@ impl<S: Stream> Clients<S> {
             moving: None,
             calls: Calls::new(worker),
             seats: 0,
+            usage: UsageTable::default(),
             commands: 0,
             evicted: 0,
             buffered: 0,
@@ -236,7 +239,7 @@ impl<S: Stream> Clients<S> {
 
     fn seat(&mut self, mut connection: Connection<S>) {
         self.seats += 1;
-        connection.seat = self.seats;
+        (connection.seat, connection.usage) = (self.seats, Default::default());
         self.connections.insert(connection);
     }
 
@@ -317,9 +320,11 @@ impl<S: Stream> Clients<S> {
         if Arc::ptr_eq(&self.policy, &policy) {
             return None;
         }
+        self.usage.start_afresh(&self.load, &policy.users);
         let mut keeps_rights = vec![false; self.connections.capacity()];
         for (key, keeps_rights) in keeps_rights.iter_mut().enumerate() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.usage = Default::default();
             *keeps_rights = connection.session.change_policy(policy.clone());
             self.schedule_flush(key);
         }
@@ -398,7 +403,7 @@ impl<S: Stream> Clients<S> {
     #[inline]
     pub fn respond(&mut self, ticket: Ticket, mut response: Response) {
         self.large_requests.release(ticket);
-        let Some(Caller { key, seat, id }) = self.calls.end(ticket) else {
+        let Some(Caller { key, seat, id, read_at }) = self.calls.end(ticket) else {
             return self.drop_response(ticket, response);
         };
         // mutant: response_for_successor
@@ -406,6 +411,9 @@ impl<S: Stream> Clients<S> {
             return self.drop_response(ticket, response);
         };
         connection.calls -= 1;
+        if let (Response::Answer(_), Some(now)) = (&response, self.awake_at) {
+            self.usage.of(&connection.session, &mut connection.usage).latency.record(now - read_at);
+        }
         let is_working = connection.session.is_working_out_steps();
         if is_working || !memory::is_small(&response) {
             self.make_room(ticket, key, &mut response);

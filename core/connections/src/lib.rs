@@ -19,6 +19,7 @@ pub mod spool;
 mod stream;
 mod subscriptions;
 pub mod tickets;
+mod usage;
 mod waiters;
 mod wire;
 
@@ -29,3 +30,4 @@ pub use clients::{
 };
 pub use load::ClientLoad;
 pub use stream::{Inflow, Stream};
+pub use usage::Usage;

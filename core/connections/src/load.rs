@@ -1,9 +1,12 @@
 //! What the workers of one node know of each other's clients.
 
-use std::sync::{
-    Arc, Mutex,
-    atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
-    mpsc::Receiver,
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        mpsc::Receiver,
+    },
 };
 
 use tallyport_redis::RefusalMarks;
@@ -13,6 +16,7 @@ use crate::{
     inbox::{Inbox, Notice},
     spool::{Job, Spooler},
     subscriptions::Subscriptions,
+    usage::Usage,
     waiters::Waiters,
 };
 
@@ -43,6 +47,7 @@ pub struct ClientLoad {
     pub(crate) inboxes: Vec<Inbox>,
     pub(crate) work: Vec<WorkTotals>,
     pub(crate) moves: Mutex<Moves>,
+    pub(crate) usage: Mutex<BTreeMap<String, Usage>>,
     wake: Box<dyn Fn(u16) + Send + Sync>,
     is_cut_off: AtomicBool,
 }
@@ -72,6 +77,7 @@ impl ClientLoad {
                 inboxes: (0..workers).map(|_| Inbox::default()).collect(),
                 work: (0..workers).map(|_| WorkTotals::default()).collect(),
                 moves: Mutex::default(),
+                usage: Mutex::default(),
                 wake: Box::new(drop),
                 is_cut_off,
             },

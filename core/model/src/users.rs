@@ -1,6 +1,8 @@
 //! Who may log in, and what each may do. The table travels whole, inside the shard map.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+mod stored;
+
+use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -65,6 +67,7 @@ impl RecentEditions {
 
 /// One user's credentials and rights. A new user is switched off, and may do nothing.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "stored::User", into = "stored::User")]
 pub struct User {
     /// Whether the user may log in.
     pub enabled: bool,
@@ -80,6 +83,10 @@ pub struct User {
     pub is_admin: bool,
     /// The keys and the channels to which the user has access.
     pub keys: Vec<KeyPattern>,
+    /// Whether the user's requests are admitted after all others, and refused before any.
+    pub is_low_priority: bool,
+    /// How many commands a second each node takes from the user, if that is capped.
+    pub rate: Option<NonZeroU32>,
 }
 
 /// Some keys, and which of a user's rights reach them.

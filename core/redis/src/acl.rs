@@ -5,6 +5,7 @@
 //! kind of call does not compile until it has a rule here.
 
 pub mod channels;
+mod rate;
 pub mod rules;
 
 use std::{
@@ -14,6 +15,7 @@ use std::{
 };
 
 use tallyport_model::{
+    Instant,
     history::HistoryRequest,
     request::Request,
     step::{Op, OpRef, Script, ScriptOp, Step, StepRef, Steps, Traits, WriteOp},
@@ -59,6 +61,8 @@ struct UserPatterns {
     /// For each [`Right`].
     keys: [Vec<Pattern>; 2],
     channels: Vec<Pattern>,
+    /// It lies here since the user's connections share it too.
+    bucket: rate::Bucket,
 }
 
 impl CompiledPatterns {
@@ -140,6 +144,11 @@ pub struct Access {
     /// Every read and every write with an ID is allowed, and so is every write without one.
     has_all_keys: bool,
     has_all_keys_without_id: bool,
+    /// These are the user's, and are kept here since every command asks.
+    pub is_low_priority: bool,
+    pub has_rate: bool,
+    /// It changes whenever the user may have.
+    pub logins: u32,
 }
 
 struct Login {
@@ -199,6 +208,9 @@ impl Access {
             unchecked: false,
             has_all_keys: false,
             has_all_keys_without_id: false,
+            is_low_priority: false,
+            has_rate: false,
+            logins: 0,
         };
         _ = access.log_in(DEFAULT_USER.to_owned(), None);
         access
@@ -223,6 +235,8 @@ impl Access {
         self.unchecked = self.has_all_keys_without_id
             && user.is_admin
             && channels::globs(&user).any(|glob| glob == b"*");
+        (self.is_low_priority, self.has_rate) = (user.is_low_priority, user.rate.is_some());
+        self.logins = self.logins.wrapping_add(1);
         let patterns = self.policy.compiled.of(&name, &user);
         self.login = Some(Login { name, proven, user, patterns });
         Ok(())
@@ -289,6 +303,17 @@ impl Access {
             }
         }
         *steps = lent;
+    }
+
+    /// Counts a command against the user's rate, or refuses it.
+    #[inline]
+    pub fn charge(&self, now: Instant) -> Result {
+        match self.login.as_ref().filter(|_| self.has_rate) {
+            Some(Login { user, patterns, .. }) if let Some(rate) = user.rate => {
+                patterns.bucket.take(rate, now)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn sender(&self) -> Result<Sender> {
@@ -493,7 +518,11 @@ fn compile_patterns(user: &User) -> Patterns {
         patterns(user, right).filter_map(|pattern| Pattern::new(&pattern.glob).ok()).collect()
     };
     let channels = channels::globs(user).filter_map(|glob| Pattern::new(glob).ok()).collect();
-    Arc::new(UserPatterns { keys: [Right::Read, Right::Write].map(compile), channels })
+    Arc::new(UserPatterns {
+        keys: [Right::Read, Right::Write].map(compile),
+        channels,
+        bucket: Default::default(),
+    })
 }
 
 fn reaches_all(user: &User, right: Right) -> bool {

@@ -1,6 +1,6 @@
 //! What a [`Session`](crate::Session) asks of its node, and what it is told in return.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{borrow::Cow, net::SocketAddr, time::Duration};
 
 use tallyport_model::{
     Blob, Instant, Timestamp,
@@ -152,12 +152,12 @@ pub struct InfoField {
     /// As in the heading: `Server`, `Clients`, `Memory`, `Stats` or any other.
     pub section: &'static str,
     /// What comes before the colon.
-    pub name: &'static str,
+    pub name: Cow<'static, str>,
     /// What comes after the colon. If it is empty, only the section's heading is shown.
     pub value: String,
 }
 
-/// Given a request's keys, whether it only reads and whether it is resent, says whether the node has no
+/// Given a request's keys, whether it only reads and whether it is resent or of low priority, says whether the node has no
 /// room for it.
 pub type LoadShedder<'a> = dyn FnMut(&[&[u8]], bool, bool) -> bool + 'a;
 

@@ -73,6 +73,10 @@ pub struct Client {
     pub time: Option<UnixMillis>,
     /// Between `SNAPSHOT BEGIN` and `END`.
     pub pin: Option<Pin>,
+    /// When its session was last polled.
+    pub now: Instant,
+    /// After `CLIENT PRIORITY LOW`.
+    pub has_lowered_priority: bool,
     /// After `CLIENT UNORDERED ON`.
     pub is_unordered: bool,
     /// Whether the connection came to the cluster-mode port.
@@ -243,6 +247,12 @@ impl Client {
         self.call(Call::Request(request), awaited)
     }
 
+    /// Whether its requests are to be admitted last and refused first.
+    #[inline]
+    pub fn is_low_priority(&self) -> bool {
+        self.access.is_low_priority || self.has_lowered_priority
+    }
+
     pub fn set_name(&mut self, name: Blob) {
         self.sees_one_node |= name.ends_with(listing_guard::ONE_NODE_NAME.as_bytes());
         self.name = name;
@@ -278,7 +288,7 @@ impl Client {
     }
 
     /// Whether [`Client::authorize`] is sure to leave this request as it is.
-    #[inline]
+    #[inline(always)]
     pub fn needs_no_authorizing(&self, request: &Request) -> bool {
         let is_allowed = match request {
             Request::Read(_) => self.access.may_use_all_keys(true),

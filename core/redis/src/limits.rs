@@ -55,6 +55,8 @@ pub const MAX_USERS: usize = 256;
 pub const MAX_PASSWORDS: usize = 4;
 /// A user has at most this many key patterns.
 pub const MAX_PATTERNS: usize = 32;
+/// A user's `rate` is at most this.
+pub const MAX_RATE: u64 = 10_000_000;
 /// A connection is closed when it has failed to log in this often.
 pub const MAX_FAILED_LOGINS: u8 = 3;
 /// One that has not logged in is closed if it begins a longer command, or sends more than this in

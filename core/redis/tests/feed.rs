@@ -54,7 +54,11 @@ fn ask(command: &str, consumers: usize) -> (String, u128, usize) {
     session.receive(format!("{command}\r\n").as_bytes(), now);
     loop {
         while let Some((id, call)) = session.poll(now) {
-            let Call::Request(Request::History(request)) = call else { panic!("{call:?}") };
+            let Call::Request(Request::Continuation { request, is_low_priority: true, .. }) = call
+            else {
+                panic!("{call:?}")
+            };
+            let Request::History(request) = *request else { panic!("{request:?}") };
             let HistoryRequest::Changes(start, _) = *request else { panic!("{request:?}") };
             let answer = if now.0 < 200 * SECOND { page(start, now) } else { Answer::Unavailable };
             session.respond(id, Response::Answer(answer));

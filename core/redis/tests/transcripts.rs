@@ -208,7 +208,8 @@ impl Node {
             ["payload", payload] => return Response::Admin(Ok(payload.into())),
             ["complaint", complaint] => return Response::Admin(Err(complaint.into())),
             ["port", port] => {
-                let fact = InfoField { section: "Server", name: "tcp_port", value: port.into() };
+                let fact =
+                    InfoField { section: "Server", name: "tcp_port".into(), value: port.into() };
                 return Response::InfoFields(vec![fact]);
             }
             _ => panic!("no such response: {text}"),

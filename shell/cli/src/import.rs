@@ -86,7 +86,9 @@ fn import(args: Args) -> Result<()> {
     let replicas = Replicas::watch(&source);
     let members = args.host.follow()?;
     let imported = Arc::new(Imported::new(args.delete));
-    let target = |timeout| Target::new(members.client().with_timeout(timeout), imported.clone());
+    let target = |timeout| {
+        Target::new(members.client().with_timeout(timeout).with_low_priority(), imported.clone())
+    };
     source.readers().iter_mut().try_for_each(|reader| target(FIRST_TIMEOUT).check(reader))?;
     let tracker = Tracker::start(&source)?;
     let timeout = if args.follow { FOLLOW_TIMEOUT } else { COPY_TIMEOUT };

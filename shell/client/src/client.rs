@@ -7,7 +7,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use redis::{Arg, Cmd, Connection, ErrorKind, FromRedisValue, RedisError, RedisResult, Value};
+use redis::{
+    Arg, Cmd, Connection, ConnectionLike, ErrorKind, FromRedisValue, RedisError, RedisResult, Value,
+};
 
 use crate::{
     Credentials, Members, Outcome, RetryBudget, SlotRange, Transaction,
@@ -71,6 +73,7 @@ pub struct Client {
     reply_timeout: Duration,
     timeout: Duration,
     retry_budget: RetryBudget,
+    is_low_priority: bool,
     /// How many times in a row the current host has said `OVERLOADED`.
     refusals: u32,
 }
@@ -158,6 +161,7 @@ impl Client {
             reply_timeout: REPLY_TIMEOUT,
             timeout: TIMEOUT,
             retry_budget: RetryBudget::default(),
+            is_low_priority: false,
             refusals: 0,
         }
     }
@@ -184,6 +188,11 @@ impl Client {
     /// Give all of a process's clients of one cluster the same budget. By default each has its own.
     pub fn with_retry_budget(self, retry_budget: RetryBudget) -> Client {
         Client { retry_budget, ..self }
+    }
+
+    /// For bulk work. A busy node admits its requests after all others, and refuses them first.
+    pub fn with_low_priority(self) -> Client {
+        Client { is_low_priority: true, ..self }.disconnected()
     }
 
     /// Sends each request straight to the leader of its ID or first key. The hosts must be cluster-mode
@@ -421,6 +430,10 @@ impl Client {
         connection.set_write_timeout(Some(self.reply_timeout))?;
         if let Some(login) = &credentials.login {
             redis::cmd("AUTH").arg(login).exec(&mut connection)?;
+        }
+        if self.is_low_priority {
+            // A server that knows no priorities answers with an error, and serves the client all the same.
+            connection.req_command(redis::cmd("CLIENT").arg("PRIORITY").arg("LOW"))?;
         }
         Ok(connection)
     }

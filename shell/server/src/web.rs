@@ -22,6 +22,7 @@ mod node_metrics;
 mod probes;
 mod prometheus;
 mod redis_info;
+mod users;
 
 use std::{
     io,

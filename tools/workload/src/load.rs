@@ -42,7 +42,8 @@ pub fn load<E: Economy>(cluster: &Cluster, options: &Options) -> Result<()> {
     };
     // This tells the progress bar its length.
     let instalments = instalments().take(instalments().count());
-    cluster.sweep("loading", Kind::Write, instalments, ask, |(account, _), mut reply| {
+    let loader = cluster.with_low_priority();
+    loader.sweep("loading", Kind::Write, instalments, ask, |(account, _), mut reply| {
         let ending = reply.ending().with_context(|| format!("cannot load {account}"))?;
         ensure!(matches!(ending, Ending::Committed { .. }), "cannot load {account}");
         Ok(())

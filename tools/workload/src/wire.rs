@@ -92,6 +92,7 @@ impl Cluster {
                 tls,
                 login,
                 is_unordered: options.unordered,
+                is_low_priority: false,
             })
         };
         Ok(Cluster {
@@ -116,6 +117,13 @@ impl Cluster {
     /// The same nodes over other connections, of which there are `count` for each kind of request.
     pub fn with_connections(&self, count: usize) -> Cluster {
         Cluster { write_connections: count, read_connections: count, ..self.clone() }
+    }
+
+    /// The same nodes, which serve these requests after those of players.
+    pub fn with_low_priority(&self) -> Cluster {
+        let mut cluster = self.clone();
+        cluster.destinations.iter_mut().for_each(|it| it.is_low_priority = true);
+        cluster
     }
 
     /// The same nodes, with every request sent by `ASYNC`, so that none waits for a connection.

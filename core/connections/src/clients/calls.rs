@@ -1,7 +1,7 @@
 //! A worker's calls in flight. A ticket names its call's place here, so nothing is hashed.
 
 use slab::Slab;
-use tallyport_model::request::Ticket;
+use tallyport_model::{Instant, request::Ticket};
 use tallyport_redis::CallId;
 
 use crate::tickets::{self, place_of};
@@ -13,6 +13,8 @@ pub(super) struct Caller {
     /// See [`Connection::seat`](super::Connection::seat).
     pub seat: u64,
     pub id: CallId,
+    /// When its command was read.
+    pub read_at: Instant,
 }
 
 pub(super) struct Calls {

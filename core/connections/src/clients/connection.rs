@@ -9,6 +9,7 @@ use super::{backlog::Backlog, departure::Departure, large_requests::Arriving, li
 use crate::{
     ClientLoad, Stream,
     inbox::{Notice, lock},
+    usage::UsagePlace,
     waiters::Place,
     wire::Wire,
 };
@@ -36,6 +37,7 @@ pub(super) struct Connection<S> {
     pub seat: u64,
     /// How many calls it has in flight.
     pub calls: usize,
+    pub usage: UsagePlace,
     /// When it was last found to have input.
     pub read_at: Instant,
     /// When the client last took any output, if it ever has.
@@ -93,6 +95,7 @@ impl<S: Stream> Connection<S> {
         Connection {
             seat: 0,
             calls: 0,
+            usage: UsagePlace::default(),
             read_at: Instant(0),
             written_at: None,
             timer: None,

@@ -37,6 +37,7 @@ impl<S: Stream> Clients<S> {
             let totals = &self.load.work[usize::from(self.worker)];
             totals.commands.fetch_add(std::mem::take(&mut self.commands), Relaxed);
         }
+        self.usage.report_if_due(&self.load, &self.policy.users, now);
         self.check_large_page(now);
         self.free_idle_buffers(now);
         self.keep_within_budget();
@@ -57,6 +58,12 @@ impl<S: Stream> Clients<S> {
         let commands = connection.session.take_command_count();
         self.commands += commands;
         self.period.count(key, &mut connection.recent_commands, commands);
+        let refusals = connection.session.take_refusal_count();
+        if commands > 0 || refusals > 0 {
+            let usage = self.usage.of(&connection.session, &mut connection.usage);
+            usage.commands += commands;
+            usage.refusals += u64::from(refusals);
+        }
         connection.session.settle(now);
         let is_undisturbed = !self.closing && connection.is_undisturbed();
         let dues = if is_undisturbed {

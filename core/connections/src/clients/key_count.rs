@@ -84,6 +84,6 @@ impl KeyCount {
     pub fn field(&self, now: Instant) -> InfoField {
         let shown = self.latest.filter(|&(at, keys)| keys > 0 && now < at + MAX_AGE);
         let value = shown.map(|(_, keys)| format!("keys={keys},expires=-1,avg_ttl=-1"));
-        InfoField { section: "Keyspace", name: "db0", value: value.unwrap_or_default() }
+        InfoField { section: "Keyspace", name: "db0".into(), value: value.unwrap_or_default() }
     }
 }

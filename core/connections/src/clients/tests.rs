@@ -51,6 +51,22 @@ fn a_late_response_is_not_given_to_the_connection_that_has_taken_its_callers_key
 }
 
 #[test]
+fn a_users_commands_refusals_and_waits_are_counted() {
+    let (mut node, later) = (Node::new(usize::MAX), Instant(0) + Duration::from_millis(7));
+    let client = node.connect();
+    client.peer.send("PING\r\nASYNC 1 GET a\r\nASYNC 2 GET b\r\n");
+    let tickets = node.turn(Instant(0));
+    node.clients.note_time(later);
+    let served = Answer::Snapshot { at: Timestamp(1), outputs: [Output::Nil].into() };
+    for (ticket, answer) in tickets.into_iter().zip([served, Answer::Overloaded]) {
+        node.clients.respond(ticket, Response::Answer(answer));
+    }
+    node.turn(later + Duration::from_millis(100));
+    let usage = &node.clients.load.usage()["default"];
+    assert_eq!((usage.commands, usage.refusals, usage.latency.total_micros), (3, 1, 14_000));
+}
+
+#[test]
 fn when_memory_runs_out_only_the_hoarder_is_refused_and_nobody_is_closed() {
     let mut node = Node::new(256 << 10);
     let large = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$900000\r\n{}\r\n", "x".repeat(900_000));

@@ -151,7 +151,7 @@ impl<S: Stream> Clients<S> {
         start: &mut impl FnMut(Origin, Request) -> Option<Response>,
         now: Instant,
     ) -> usize {
-        let Some(Caller { key, seat, id }) = self.calls.caller(first) else { return 0 };
+        let Some(Caller { key, seat, id, read_at }) = self.calls.caller(first) else { return 0 };
         let users_edition = self.users_edition();
         let Some(Connection { session, calls, in_rotation, has_published, .. }) = self
             .connections
@@ -171,7 +171,7 @@ impl<S: Stream> Clients<S> {
             && answered.is_none()
             && let Some((id, request)) = session.continue_run(run)
         {
-            let ticket = self.calls.begin(Some(Caller { key, seat, id }));
+            let ticket = self.calls.begin(Some(Caller { key, seat, id, read_at }));
             count += 1;
             *has_published |= Worker::may_publish(&request);
             let origin = Origin { ticket, users_edition, client: Some((session, key, id)) };
@@ -250,7 +250,7 @@ impl<S: Stream> Clients<S> {
 
     #[inline]
     fn origin(&self, ticket: Ticket) -> Origin<'_> {
-        let client = self.calls.caller(ticket).and_then(|Caller { key, seat, id }| {
+        let client = self.calls.caller(ticket).and_then(|Caller { key, seat, id, .. }| {
             let connection = self.connections.get(key).filter(|it| it.seat == seat)?;
             Some((&connection.session, key, id))
         });
@@ -283,11 +283,13 @@ impl<S: Stream> Clients<S> {
         connection.session.limit_block_growth(room);
         connection.session.limit_steps(self.room_for_steps);
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
-        if let Some(refuses) = shedder
-            && connection.session.shed_async(BURST, refuses, &mut self.resends, now) == BURST
-        {
-            self.go_on(visit, BURST);
-            return None;
+        if let Some(refuses) = shedder {
+            let shed = connection.session.shed_async(BURST, refuses, &mut self.resends, now);
+            self.usage.of(&connection.session, &mut connection.usage).commands += shed as u64;
+            if shed == BURST {
+                self.go_on(visit, BURST);
+                return None;
+            }
         }
         let polled = connection.session.poll(now);
         connection.update_count(&mut self.pipelining);
@@ -298,7 +300,12 @@ impl<S: Stream> Clients<S> {
         }
         let (id, call) = polled?;
         let connection = &mut self.connections[key];
-        let ticket = self.calls.begin(Some(Caller { key, seat: connection.seat, id }));
+        let ticket = self.calls.begin(Some(Caller {
+            key,
+            seat: connection.seat,
+            id,
+            read_at: connection.session.read_at(),
+        }));
         connection.calls += 1;
         connection.has_published |= matches!(&call, Call::Request(it) if Worker::may_publish(it));
         if matches!(call, Call::Request(_) | Call::EditUsers(..) | Call::Admin { .. }) {

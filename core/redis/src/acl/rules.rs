@@ -1,6 +1,6 @@
 //! The rules of `ACL SETUSER`: how they are spelt, and what they do to the table of users.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, num::NonZeroU32, sync::Arc};
 
 use tallyport_model::{
     Blob,
@@ -10,8 +10,8 @@ use tallyport_model::{
 use crate::{
     error::{Result, quote},
     glob::Pattern,
-    limits::{MAX_CREDENTIAL_BYTES, MAX_PASSWORDS, MAX_PATTERNS, MAX_RULES, MAX_USERS},
-    resp::Arguments,
+    limits::{MAX_CREDENTIAL_BYTES, MAX_PASSWORDS, MAX_PATTERNS, MAX_RATE, MAX_RULES, MAX_USERS},
+    resp::{Arguments, natural},
 };
 
 /// A password, which is kept out of logs.
@@ -80,6 +80,10 @@ pub enum Rule {
         /// Names the right to administer the cluster.
         admin: bool,
     },
+    /// `priority=low` or `priority=normal`.
+    LowPriority(bool),
+    /// `rate=N`, where zero removes the cap.
+    Rate(Option<NonZeroU32>),
     /// `reset`: returns the user to the state of a new one.
     Reset,
 }
@@ -164,6 +168,8 @@ impl Rule {
                 let named = held.into_iter().zip([read, write, admin]).filter(|(_, named)| *named);
                 named.for_each(|(right, _)| *right = given);
             }
+            Rule::LowPriority(is_low) => user.is_low_priority = *is_low,
+            Rule::Rate(rate) => user.rate = *rate,
             Rule::Reset => *user = User::default(),
         }
         at_most(MAX_PASSWORDS, user.passwords.len(), "passwords")?;
@@ -195,6 +201,14 @@ fn parse(word: &[u8]) -> std::result::Result<Option<Rule>, String> {
         b"allkeys" => keys(b"*", true, true)?,
         b"resetkeys" => Rule::ResetKeys,
         b"reset" => Rule::Reset,
+        b"priority=low" => Rule::LowPriority(true),
+        b"priority=normal" => Rule::LowPriority(false),
+        rule if rule.starts_with(b"priority=") => return Err("a priority is low or normal".into()),
+        rule if let Some(number) = rule.strip_prefix(b"rate=") => {
+            let rate = natural(number).filter(|&rate| rate <= MAX_RATE);
+            let rate = rate.ok_or(format!("a rate is from 1 to {MAX_RATE}, or 0 for no cap"))?;
+            Rule::Rate(NonZeroU32::new(rate as u32))
+        }
         b"+@all" | b"-@all" | b"allcommands" | b"nocommands" => rights(true, true, true),
         b"+@read" | b"-@read" => rights(true, false, false),
         b"+@write" | b"-@write" => rights(false, true, false),

@@ -103,13 +103,15 @@ fn line(name: &str, user: &User) -> String {
     words.extend(user.passwords.iter().map(|hash| format!("#{hash}")));
     words.extend(user.keys.iter().map(pattern));
     words.push(rights(user));
+    words.extend(user.limit_rules());
     words.join(" ")
 }
 
 fn describe(user: &User, replies: &mut Replies) {
     replies.map(6);
     replies.bulk("flags");
-    list(flags(user).iter(), replies);
+    let flags = flags(user).into_iter().map(String::from).chain(user.limit_rules());
+    list(Vec::from_iter(flags).iter(), replies);
     replies.bulk("passwords");
     list(user.passwords.iter(), replies);
     replies.entry("commands", rights(user));

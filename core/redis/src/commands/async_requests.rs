@@ -26,7 +26,8 @@ const UNFIT: &str = "ERR this command cannot be ASYNC";
 
 pub fn begin(table: &CommandTable, client: &mut Client, arguments: Arguments) -> Result {
     let number = integer(&arguments[0])?;
-    match start(table, client, number, arguments.skip(1)) {
+    let charged = client.access.charge(client.now);
+    match charged.and_then(|()| start(table, client, number, arguments.skip(1))) {
         Ok((place, request)) => {
             if client.modes.are_in_use() {
                 client.defer_modes(place, &request);
@@ -48,7 +49,7 @@ pub fn refuse(client: &mut Client, number: i64, error: Error) {
 /// Answers it `OVERLOADED`.
 pub fn refuse_as_overloaded(client: &mut Client, number: i64) {
     head_reply(client, number);
-    client.replies.fixed_error(OVERLOADED);
+    client.replies.refusal(OVERLOADED);
     client.replies.drop_muted();
 }
 

@@ -51,7 +51,11 @@ fn client(client: &mut Client, arguments: Arguments) -> Result {
             client.is_unordered = is(&rest[0], "ON");
             client.replies.ok();
         }
-        (b"unordered", 1) => return Err(SYNTAX.into()),
+        (b"priority", 1) if is(&rest[0], "LOW") || is(&rest[0], "NORMAL") => {
+            client.has_lowered_priority = is(&rest[0], "LOW");
+            client.replies.ok();
+        }
+        (b"unordered" | b"priority", 1) => return Err(SYNTAX.into()),
         (b"info", 0) => return client.call(Call::Moment, Awaited::ClientInfo),
         (b"list", _) => return list(client, rest),
         (b"kill", 1..) => return kill(client, rest),
@@ -61,8 +65,8 @@ fn client(client: &mut Client, arguments: Arguments) -> Result {
         (b"caching", 1) => return caching(client, &rest[0]),
         (b"getredir", 0) => client.replies.integer(-i64::from(client.modes.tracking.is_none())),
         (
-            b"id" | b"getname" | b"setname" | b"setinfo" | b"unordered" | b"info" | b"kill"
-            | b"unblock" | b"reply" | b"tracking" | b"caching" | b"getredir",
+            b"id" | b"getname" | b"setname" | b"setinfo" | b"unordered" | b"priority" | b"info"
+            | b"kill" | b"unblock" | b"reply" | b"tracking" | b"caching" | b"getredir",
             _,
         ) => {
             return Err(Error::arity(&format!("client|{}", verb.escape_ascii())));

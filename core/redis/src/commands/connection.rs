@@ -158,11 +158,13 @@ pub fn reset(client: &mut Client) -> Result {
         return client.call(Call::Subscriptions { topics, is_adding: false }, Awaited::Reset);
     }
     client.block = Block::default();
+    let logins = client.access.logins.wrapping_add(1);
     client.access = Access::new(client.access.policy().clone());
+    client.access.logins = logins;
     client.replies.audit.user = None;
     client.name = Blob::default();
     client.sees_one_node = false;
-    client.is_unordered = false;
+    (client.is_unordered, client.has_lowered_priority) = (false, false);
     client.modes = Modes::default();
     client.replies.unmute();
     client.replies.protocol = Protocol::Resp2;

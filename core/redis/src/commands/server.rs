@@ -135,7 +135,7 @@ pub fn wants_key_count(client: &Client) -> bool {
 }
 
 pub fn reply_to_info(wanted: &[Blob], info_fields: Vec<InfoField>, client: &mut Client) {
-    let given = info_fields.iter().map(|fact| (fact.section, fact.name, &*fact.value));
+    let given = info_fields.iter().map(|fact| (fact.section, &*fact.name, &*fact.value));
 
     let mut sections: Vec<(&str, String)> = Vec::new();
     for (section, name, value) in

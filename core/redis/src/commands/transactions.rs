@@ -102,6 +102,7 @@ fn exec(client: &mut Client, _: Arguments) -> Result {
     if block.is_invalid() {
         return Err("EXECABORT Transaction discarded because of previous errors.".into());
     }
+    client.access.charge(client.now)?;
     if block.has_write {
         client.require_no_snapshot()?;
     }

@@ -62,12 +62,21 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
 }
 
 /// The reply to a command outside any block, from its outputs.
-#[inline(never)]
+#[inline(always)]
 pub fn reply_from(format: &ReplyFormat, outputs: OutputsRef, replies: &mut Replies) -> Result {
-    if format.copies_one_output() && outputs.len() == 1 {
-        format.reply(outputs, replies);
+    if format.copies_one_output()
+        && outputs.len() == 1
+        && let Some(text) = outputs.first_string()
+    {
+        replies.bulk(text);
         return Ok(());
-    } else if format.width() != outputs.len() {
+    }
+    reply_from_any(format, outputs, replies)
+}
+
+#[inline(never)]
+fn reply_from_any(format: &ReplyFormat, outputs: OutputsRef, replies: &mut Replies) -> Result {
+    if format.width() != outputs.len() {
         return Err(UNFIT.into());
     }
     format.reply(outputs, replies);

@@ -69,7 +69,7 @@ impl<'a> Arguments<'a> {
 impl Index<usize> for Arguments<'_> {
     type Output = [u8];
 
-    #[inline]
+    #[inline(always)]
     fn index(&self, index: usize) -> &[u8] {
         &self.bytes[self.spans[index].clone()]
     }

@@ -153,18 +153,17 @@ impl Parser {
     pub fn consume(&mut self) {
         let size = self.cursor.saturating_sub(self.start);
         self.start = self.cursor;
-        if size >= LARGE_COMMAND_BYTES.get() {
+        if size >= LARGE_COMMAND_BYTES.get() || self.oversized.is_some() {
             self.consume_large(size);
         }
         self.state = State::Start;
         self.spans.clear();
         self.words.clear();
-        self.oversized = None;
     }
 
     #[cold]
     fn consume_large(&mut self, size: usize) {
-        self.large_bytes += if self.oversized.is_none() { size } else { 0 };
+        self.large_bytes += if self.oversized.take().is_none() { size } else { 0 };
         // The command has been copied, and the next may not be read for some time.
         self.compact();
         self.buffer.shrink_to(self.buffer.len() * 2);

@@ -25,6 +25,8 @@ pub struct Replies {
     pub audit: crate::audit::AuditTrail,
     /// Whether the connection is in a snapshot, so that its scans' cursors are marked.
     pub marks_cursors: bool,
+    /// How many `OVERLOADED` and `UNAVAILABLE` errors have been written since this was last taken.
+    pub refusals: u32,
     buffer: Vec<u8>,
     sent: usize,
     /// How many times in a row it has been emptied without having needed much of its room.
@@ -229,8 +231,9 @@ impl Replies {
         self.line(b'+', status.as_bytes());
     }
 
-    /// An error whose text is known to have no line break.
-    pub fn fixed_error(&mut self, error: &'static str) {
+    /// An `OVERLOADED` error, whose text is known to have no line break.
+    pub fn refusal(&mut self, error: &'static str) {
+        self.refusals = self.refusals.saturating_add(1);
         self.line(b'-', error.as_bytes());
     }
 
@@ -239,6 +242,8 @@ impl Replies {
         let error = error.into();
         self.audit.note_error(&error);
         let text = error.into_text();
+        let is_refusal = text.starts_with("OVERLOADED") || text.starts_with("UNAVAILABLE");
+        self.refusals = self.refusals.saturating_add(is_refusal.into());
         // A line break would let the rest of the text pass for another reply.
         self.line(b'-', text.replace(['\r', '\n'], " ").as_bytes());
     }

@@ -123,6 +123,7 @@ impl Session {
 
     #[inline(never)]
     fn note_progress(&mut self, now: Instant) {
+        self.client.now = now;
         self.update_loading();
         self.arrivals.charge_held_up_input(now);
         self.overload.advance(self.pipeline.served, self.parser.backlog() >= BUFFER_BYTES, now);
@@ -258,8 +259,8 @@ impl Session {
         let is_pipelined = matches!(caller, Caller::Queued(_) | Caller::Batch)
             && !self.client.is_unordered
             && self.is_pipelining();
-        if begun < now || self.is_bulk_load() && is_pipelined && matches!(caller, Caller::Queued(_))
-        {
+        let is_bulk = is_pipelined && matches!(caller, Caller::Queued(_)) && self.is_bulk_load();
+        if begun < now || is_bulk || self.client.is_low_priority() || is_background(request) {
             self.continue_since(begun, is_pipelined, request);
         }
     }
@@ -267,9 +268,9 @@ impl Session {
     /// Makes a request a [`Request::Continuation`].
     #[inline(never)]
     pub(super) fn continue_since(&self, begun: Instant, is_pipelined: bool, request: &mut Request) {
+        let is_low_priority = self.client.is_low_priority() || is_background(request);
         let inner = Box::new(std::mem::replace(request, Request::Outages));
-        *request =
-            Request::Continuation { begun, is_pipelined, is_low_priority: false, request: inner };
+        *request = Request::Continuation { begun, is_pipelined, is_low_priority, request: inner };
     }
 
     /// Says that its batch of writes across shards, which is about to be answered, has had to wait for a lock.
@@ -404,6 +405,19 @@ impl Session {
         (client.call, client.awaited) =
             (Some(Call::Moment), Some(Awaited::ReadModifyWrite(read_modify_write)));
         None
+    }
+}
+
+/// Whether a request is for a page of the feed or of a backup, which is of low priority whoever asks.
+#[inline]
+fn is_background(mut request: &Request) -> bool {
+    if let Request::ForCluster(_, inner) = request {
+        request = inner;
+    }
+    match request {
+        Request::History(request) => matches!(**request, HistoryRequest::Changes(..)),
+        Request::Control { control, .. } => control.backup_page_mib().is_some(),
+        _ => false,
     }
 }
 

@@ -64,7 +64,7 @@ impl Session {
                 {
                     // This is only a cheaper way to the refusal in `enqueue_current`.
                     self.overload.note_offered(true);
-                    client.replies.fixed_error(OVERLOADED);
+                    client.replies.refusal(OVERLOADED);
                 } else {
                     match command.and_then(|command| run(client, command, words).map(|()| command))
                     {
@@ -189,6 +189,10 @@ fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
     }
     client.refuse_tail(command)?;
     snapshots::check_cursor(client, command.name, arguments)?;
+    let uses_keys = matches!(command.run, Run::Read(_) | Run::Write(_)) || command.starts_with_id();
+    if uses_keys && !client.block.open {
+        client.access.charge(client.now)?;
+    }
     let _activity = activity::enter_command(command.name, arguments.len());
     match (dispatch(client, command, arguments), command.run) {
         (Err(Error::Deferred), _) if let Some(namespace) = pubsub::published_in(command.name) => {

@@ -37,6 +37,18 @@ impl Session {
         std::mem::take(&mut self.command_count)
     }
 
+    /// How many it has answered `OVERLOADED` or `UNAVAILABLE` since this was last asked.
+    #[inline]
+    pub fn take_refusal_count(&mut self) -> u32 {
+        std::mem::take(&mut self.client.replies.refusals)
+    }
+
+    /// A number that changes whenever its user may have.
+    #[inline]
+    pub fn login_count(&self) -> u32 {
+        self.client.access.logins
+    }
+
     /// Whether its `INFO` is to show how many keys there are.
     pub fn wants_key_count(&self) -> bool {
         crate::commands::server::wants_key_count(&self.client)

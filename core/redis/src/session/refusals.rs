@@ -138,7 +138,7 @@ impl Session {
                 Refusal::Async(number) => {
                     async_requests::refuse(&mut self.client, number, UNREAD.into())
                 }
-                Refusal::Plain => self.client.replies.fixed_error(UNREAD),
+                Refusal::Plain => self.client.replies.refusal(UNREAD),
                 Refusal::Reply(mode) => {
                     reply(&mut self.client, REPLY_MODES[mode].as_bytes()).expect("it is a mode")
                 }

@@ -24,7 +24,7 @@ use crate::{
 pub struct Run {
     /// Where their read ends in the connection's input.
     end: u64,
-    /// When their time began to run, if that was before this turn.
+    /// When their time began to run, if that was before this turn or they are of low priority.
     begun: Option<Instant>,
     /// How many may be unanswered.
     most: usize,
@@ -38,6 +38,7 @@ impl Session {
         let is_special = client.awaited.is_some()
             || client.modes.are_in_use()
             || client.modes.has_begun
+            || client.access.has_rate
             || client.only_listens()
             || client.may_resend_tail()
             || self.blocked.is_some()
@@ -170,14 +171,16 @@ impl Session {
     #[inline]
     pub fn begin_run(&self, id: CallId, now: Instant) -> Option<Run> {
         let may_follow = matches!(id.0, Caller::Async(_))
-            && !(self.client.modes.are_in_use() || self.client.closing || self.is_output_full());
+            && !(self.client.modes.are_in_use() || self.client.access.has_rate)
+            && !(self.client.closing || self.is_output_full());
         self.run_of_last_read(now).filter(|_| may_follow)
     }
 
     #[inline(always)]
     fn run_of_last_read(&self, now: Instant) -> Option<Run> {
         let (read_at, requests) = (self.client.read_at, &self.client.async_requests);
-        let begun = Some(self.arrivals.begun(read_at)).filter(|&begun| begun < now);
+        let begun = Some(self.arrivals.begun(read_at))
+            .filter(|&begun| begun < now || self.client.is_low_priority());
         let run = Run { end: self.arrivals.end_of_read(), begun, most: requests.most() };
         // mutant: stale_run
         (requests.uncollected.is_none() && !self.arrivals.is_stale(read_at)).then_some(run)

@@ -117,7 +117,7 @@ impl Session {
             return 0;
         }
         let bytes = self.pipeline.allowance.unwrap_or(usize::MAX).min(MAX_IN_FLIGHT_BYTES);
-        let mut refused = 0;
+        let (mut refused, is_low_priority) = (0, client.is_low_priority());
         while refused < most
             && !self.is_output_full()
             && let Some(Frame::Command(words)) = self.parser.peek()
@@ -128,7 +128,7 @@ impl Session {
             let mut is_resent = false;
             let judge = |keys: &[&[u8]], is_read| {
                 is_resent = resends.is_resent(command, now);
-                refuses(keys, is_read, is_resent)
+                refuses(keys, is_read, is_resent || is_low_priority)
             };
             if !async_requests::would_be_refused(&TABLE, words, judge) {
                 break;

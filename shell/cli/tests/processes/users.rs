@@ -5,11 +5,13 @@ use std::{
     thread,
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use rustix::process::Signal;
 
 use crate::{
     harness::{Cluster, eventually, fails, succeeds},
     session::{Session, admin_password},
+    tls::{converse, showing},
 };
 
 #[test]
@@ -200,4 +202,35 @@ fn a_revocation_holds_on_a_node_that_was_paused_while_it_was_acknowledged() {
     admin.expect("ACL SETUSER admin on", "OK");
     admin.expect("ACL USERS", "[admin]");
     admin.expect("GET wallet", "nil");
+}
+
+#[test]
+fn a_users_priority_and_rate_outlast_a_restart_and_its_commands_are_counted() {
+    let mut cluster = Cluster::start_secure(1);
+    let mut admin = Session::admin(&cluster, 0);
+    admin.expect("ACL SETUSER j\"ob on >secret ~* +@read +@write priority=LOW rate=1", "OK");
+    for wrong in ["priority=high", "rate=-1", "rate=", "rate=99999999999"] {
+        admin.expect(&format!("ACL SETUSER j\"ob {wrong}"), "-ERR");
+    }
+    cluster.kill(&[0]);
+    cluster.restart(0);
+    let mut admin = Session::admin(&cluster, 0);
+    admin.expect("SET a 1", "OK");
+    assert!(admin.ask("ACL LIST").contains("+@write priority=low rate=1"));
+
+    let mut job = Session::log_in(&cluster, 0, "j\"ob secret");
+    let is_over = |reply: String| reply.starts_with("-OVERLOADED this user is over its rate");
+    let replies = Vec::from_iter((0..50).map(|_| job.send("GET a")));
+    assert!(replies.iter().filter(|reply| is_over(reply.to_string())).count() > 25, "{replies:?}");
+    let refusals = replies.iter().filter(|reply| *reply != "1").count();
+    let (tls, web) = (showing(&cluster, None), cluster.http_address(0));
+    let login = BASE64_STANDARD.encode("j\"ob:secret");
+    let request = format!("GET /metrics HTTP/1.1\r\nAuthorization: Basic {login}\r\n\r\n");
+    let series = format!("tallyport_user_refusals_total{{user=\"j\\\"ob\"}} {refusals}\n");
+    eventually("the counts", || {
+        converse(&tls, web, web, request.as_bytes()).contains(&series).then_some(())
+    });
+    let info = admin.ask("INFO users");
+    let line = info.lines().find(|line| line.starts_with("user_j\"ob:commands=5")).expect(&info);
+    assert!(line.contains(&format!(",refusals={refusals},p50_usec=")), "{line}");
 }

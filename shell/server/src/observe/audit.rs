@@ -171,6 +171,8 @@ fn describe_rule(rule: &Rule) -> String {
                 rights.filter(|it| it.0).map(|it| format!("{sign}@{}", it.1)).collect();
             named.join(" ")
         }
+        Rule::LowPriority(is_low) => format!("priority={}", if *is_low { "low" } else { "normal" }),
+        Rule::Rate(rate) => format!("rate={}", rate.map_or(0, |rate| rate.get())),
         Rule::Reset => "reset".into(),
     }
 }

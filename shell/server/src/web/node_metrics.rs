@@ -78,27 +78,32 @@ pub fn node_metrics(
 pub fn info_fields(node: &Shared) -> Vec<InfoField> {
     let port = node.config.advertise.rsplit(':').next().unwrap_or_default();
     let mut info_fields = vec![
-        InfoField { section: "Server", name: "process_id", value: std::process::id().to_string() },
-        InfoField { section: "Server", name: "tcp_port", value: port.to_owned() },
         InfoField {
             section: "Server",
-            name: "node_id",
+            name: "process_id".into(),
+            value: std::process::id().to_string(),
+        },
+        InfoField { section: "Server", name: "tcp_port".into(), value: port.to_owned() },
+        InfoField {
+            section: "Server",
+            name: "node_id".into(),
             value: format!("{:?}", node.address_book.node),
         },
     ];
     info_fields.extend(node.address_book.cluster().map(|cluster| InfoField {
         section: "Server",
-        name: "cluster_id",
+        name: "cluster_id".into(),
         value: format!("{:016x}", cluster.0),
     }));
     let rebuild_id = format!("{:016x}", node.rebuild_id.load(Relaxed));
-    info_fields.push(InfoField { section: "Server", name: "rebuild_id", value: rebuild_id });
+    info_fields.push(InfoField { section: "Server", name: "rebuild_id".into(), value: rebuild_id });
     let node_metrics = node_metrics(node, &node.worker_metrics()).into_iter();
     info_fields.extend(node_metrics.map(|(section, name, value)| InfoField {
         section,
-        name,
+        name: name.into(),
         value: value.to_string(),
     }));
     info_fields.extend(super::redis_info::fields(node));
+    info_fields.extend(super::users::fields(node));
     info_fields
 }

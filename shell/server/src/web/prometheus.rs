@@ -3,7 +3,7 @@
 
 mod help;
 
-use std::{fmt, time::SystemTime};
+use std::{collections::BTreeMap, fmt, time::SystemTime};
 
 use prometheus_client::{
     collector::Collector,
@@ -11,6 +11,7 @@ use prometheus_client::{
     metrics::MetricType,
     registry::Registry,
 };
+use tallyport_connections::Usage;
 use tallyport_model::{backup::standby::Restoring, step::UnixMillis};
 use tallyport_node::Latency;
 
@@ -27,6 +28,7 @@ struct Reading {
     identity: [(&'static str, String); 4],
     scalars: Vec<(&'static str, &'static str, u64)>,
     workers: Vec<WorkerMetrics>,
+    users: BTreeMap<String, Usage>,
 }
 
 /// The page is in OpenMetrics, unless the caller accepts Prometheus's older format and does not name that one.
@@ -39,7 +41,12 @@ pub fn page(node: &Shared, accept: &str) -> Reply {
         ("cluster_id", cluster.unwrap_or_default()),
     ];
     let workers = node.worker_metrics();
-    let reading = Reading { identity, scalars: node_metrics(node, &workers), workers };
+    let reading = Reading {
+        identity,
+        scalars: node_metrics(node, &workers),
+        workers,
+        users: node.clients.usage(),
+    };
 
     let (mut registry, mut page) = (Registry::with_prefix("tallyport"), String::new());
     let syncs = "sync_duration_seconds";
@@ -65,8 +72,11 @@ impl Collector for Reading {
         self.scalars.iter().try_for_each(|&(_, name, value)| scalar(encoder, name, value))?;
 
         let answers = || self.workers.iter().map(|metrics| &metrics.counters.answers);
-        histogram(encoder, "read_duration_seconds", answers().map(|it| &it.read_latency))?;
-        histogram(encoder, "write_duration_seconds", answers().map(|it| &it.write_latency))?;
+        let reads = begin(encoder, "read_duration_seconds", MetricType::Histogram)?;
+        histogram(reads, answers().map(|it| &it.read_latency))?;
+        let writes = begin(encoder, "write_duration_seconds", MetricType::Histogram)?;
+        histogram(writes, answers().map(|it| &it.write_latency))?;
+        self.encode_users(encoder)?;
 
         let lag = match self.workers.iter().filter_map(|metrics| metrics.restoring).min() {
             Some(Restoring::StandbyAsOf(time)) => age(time),
@@ -76,6 +86,26 @@ impl Collector for Reading {
         let mut ages = begin(encoder, "backup_age_seconds", MetricType::Gauge)?;
         for (backup, time) in WorkerMetrics::backups_of(&self.workers) {
             ages.encode_family(&[("backup", backup)])?.encode_gauge(&age(time))?;
+        }
+        Ok(())
+    }
+}
+
+impl Reading {
+    fn encode_users(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let label = |name: &str| [("user", name.to_owned())];
+        let commands: fn(&Usage) -> u64 = |it| it.commands;
+        for (counter, count) in [("user_commands", commands), ("user_refusals", |it| it.refusals)] {
+            let mut series = begin(encoder, counter, MetricType::Counter)?;
+            for (name, usage) in &self.users {
+                series
+                    .encode_family(&label(name))?
+                    .encode_counter::<NoLabelSet, _, u64>(&count(usage), None)?;
+            }
+        }
+        let mut series = begin(encoder, "user_duration_seconds", MetricType::Histogram)?;
+        for (name, usage) in &self.users {
+            histogram(series.encode_family(&label(name))?, [&usage.latency].into_iter())?;
         }
         Ok(())
     }
@@ -102,8 +132,7 @@ fn scalar(encoder: &mut DescriptorEncoder, name: &str, value: u64) -> fmt::Resul
 
 /// Buckets are joined in pairs, since a server pays for each series on each node.
 fn histogram<'a>(
-    encoder: &mut DescriptorEncoder,
-    name: &str,
+    mut encoder: MetricEncoder,
     parts: impl Iterator<Item = &'a Latency>,
 ) -> fmt::Result {
     let ceilings = (1..Latency::BUCKETS - 1).step_by(2).map(|it| Latency::ceiling(it) as f64 / 1e6);
@@ -114,8 +143,7 @@ fn histogram<'a>(
         micros += part.total_micros;
     }
     let (sum, count) = (micros as f64 / 1e6, buckets.iter().map(|(_, count)| count).sum());
-    begin(encoder, name, MetricType::Histogram)?
-        .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
 }
 
 /// In seconds, by this machine's clock.

@@ -35,5 +35,5 @@ pub fn fields(node: &Shared) -> impl Iterator<Item = InfoField> {
         ("Stats", "evicted_keys", "0".into()),
     ]
     .into_iter()
-    .map(|(section, name, value)| InfoField { section, name, value })
+    .map(|(section, name, value)| InfoField { section, name: name.into(), value })
 }

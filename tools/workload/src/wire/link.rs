@@ -31,6 +31,7 @@ pub struct Destination {
     pub login: Option<(String, String)>,
     /// Whether the greeting ends with `CLIENT UNORDERED ON`.
     pub is_unordered: bool,
+    pub is_low_priority: bool,
 }
 
 /// One copy of a request that was sent. A request that is resent after silence may have several.
@@ -50,6 +51,7 @@ pub struct Link {
     greeted: bool,
     /// How many of the greeting's replies have yet to come.
     greetings_due: usize,
+    asks_priority: bool,
     /// When it last connected, closed, began to wait or heard a reply.
     stirred: Instant,
     awaiting: VecDeque<Sent>,
@@ -68,6 +70,7 @@ impl Link {
             tunnel: None,
             greeted: false,
             greetings_due: 0,
+            asks_priority: false,
             stirred: now - REDIAL_AFTER,
             awaiting: VecDeque::new(),
             overlapping: Slab::new(),
@@ -123,7 +126,11 @@ impl Link {
             if to.is_unordered {
                 Command::new(&[b"CLIENT", b"UNORDERED", b"ON"]).write_to(&mut self.output);
             }
-            self.greetings_due = 1 + usize::from(to.is_unordered);
+            if to.is_low_priority {
+                Command::new(&[b"CLIENT", b"PRIORITY", b"LOW"]).write_to(&mut self.output);
+            }
+            self.greetings_due = 1 + usize::from(to.is_unordered) + usize::from(to.is_low_priority);
+            self.asks_priority = to.is_low_priority;
             (self.stream, self.stirred) = (Some(stream), now);
         } else if self.stream.is_some() && !self.is_idle() && quiet > silence_max {
             return Err(ErrorKind::TimedOut.into());
@@ -194,7 +201,11 @@ impl Link {
             self.stirred = now;
             match self.awaiting.pop_front() {
                 Some(request) => answered(request, reply),
-                None if !self.greeted && reply.error().is_none() => {
+                // A server that knows no priorities refuses the last greeting, and serves the link all the same.
+                None if !self.greeted
+                    && (reply.error().is_none()
+                        || self.asks_priority && self.greetings_due == 1) =>
+                {
                     self.greetings_due -= 1;
                     self.greeted = self.greetings_due == 0;
                 }

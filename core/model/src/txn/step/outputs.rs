@@ -267,6 +267,15 @@ impl<'a> OutputsRef<'a> {
         OutputsRef { bytes, count }
     }
 
+    /// The first output, if it is a string. It is quicker than a look at an output of any kind.
+    #[inline(always)]
+    pub fn first_string(self) -> Option<&'a [u8]> {
+        let [STRING, ref rest @ ..] = *self.bytes else { return None };
+        let mut rest = rest;
+        let length = usize::try_from(take_number(&mut rest)?).ok()?;
+        rest.get(..length)
+    }
+
     /// The first so many outputs, or all if there are fewer, and the rest.
     #[inline]
     pub fn split_at(self, count: usize) -> (OutputsRef<'a>, OutputsRef<'a>) {

@@ -14,6 +14,9 @@ pub fn help(name: &str) -> &'static str {
         }
         "connections_moved" => "Client connections that a busy worker gave to another.",
         "requests_in_flight" => "Requests that have started and have no answer yet.",
+        "user_commands" => "Each user's commands, whatever became of them.",
+        "user_refusals" => "Each user's commands that were answered OVERLOADED or UNAVAILABLE.",
+        "user_duration_seconds" => "The time from reading a user's command to its answer.",
         "maxmemory" => "The node's --memory, in bytes.",
         "used_memory_rss" => "The node's resident size, in bytes.",
         "cache_allowance_bytes" => "What the caches may hold, to stay within --memory.",
