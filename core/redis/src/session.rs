@@ -369,12 +369,13 @@ impl Session {
             || !self.pipeline.is_empty()
     }
 
-    /// Whether it has no timer, is not closing, and is not being sent a large command.
+    /// Whether it has no timer and no command that blocks, is not closing, and is not being sent a large command.
     #[inline]
     pub fn is_undisturbed(&self) -> bool {
         self.held.is_empty()
             && self.lookahead.is_none()
             && self.blocked.is_none()
+            && self.consumer().is_none()
             && !self.client.closing
             && self.parser.large_command().is_none()
     }
