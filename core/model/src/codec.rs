@@ -140,13 +140,54 @@ fn undecodable<T>(reason: impl fmt::Display) -> Malformed {
     Malformed::new(format_args!("{} does not decode: {reason}", type_name::<T>()))
 }
 
+/// Appends a number as any unsigned integer wider than a byte is encoded.
+#[inline(always)]
+pub fn put_number(number: u64, buffer: &mut Vec<u8>) {
+    #[inline(never)]
+    fn put_long(mut number: u64, buffer: &mut Vec<u8>) {
+        let start = buffer.len();
+        buffer.extend_from_slice(&[0; 10]);
+        for (nth, byte) in buffer[start..][..10].iter_mut().enumerate() {
+            if number < 0x80 {
+                *byte = number as u8;
+                return buffer.truncate(start + nth + 1);
+            }
+            (*byte, number) = (number as u8 | 0x80, number >> 7);
+        }
+    }
+    match number {
+        ..0x80 => buffer.push(number as u8),
+        0x80..0x4000 => buffer.extend_from_slice(&[number as u8 | 0x80, (number >> 7) as u8]),
+        _ => put_long(number, buffer),
+    }
+}
+
+/// As [`put_bytes`], for a few bytes that `write` appends.
+#[inline(always)]
+pub fn put_with(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    #[inline(never)]
+    fn widen(buffer: &mut Vec<u8>, start: usize) {
+        let end = buffer.len();
+        put_number((end - start - 1) as u64, buffer);
+        let (mut length, width) = ([0; 10], buffer.len() - end);
+        length.iter_mut().zip(&buffer[end..]).for_each(|(to, from)| *to = *from);
+        buffer.copy_within(start + 1..end, start + width);
+        buffer[start..start + width].iter_mut().zip(length).for_each(|(to, from)| *to = from);
+        buffer.pop();
+    }
+    let start = buffer.len();
+    buffer.push(0);
+    write(buffer);
+    match buffer.len() - start - 1 {
+        length @ ..0x80 => buffer[start] = length as u8,
+        _ => widen(buffer, start),
+    }
+}
+
 /// Appends a length and then the bytes, as a `&[u8]` is encoded.
 #[inline]
 pub fn put_bytes(bytes: &[u8], buffer: &mut Vec<u8>) {
-    match bytes.len() {
-        length @ ..0x80 => buffer.push(length as u8),
-        length => encode_into(&length, buffer),
-    }
+    put_number(bytes.len() as u64, buffer);
     buffer.extend_from_slice(bytes);
 }
 
@@ -179,5 +220,19 @@ mod tests {
             error.to_string(),
             r#"u8 does not decode: more bytes follow it, in row "\x00key""#
         );
+    }
+
+    #[test]
+    fn what_is_written_by_hand_is_what_serde_writes() {
+        for number in (0..64).flat_map(|bit| [(1 << bit) - 1, 1 << bit]).chain([u64::MAX]) {
+            let mut buffer = vec![7];
+            put_number(number, &mut buffer);
+            assert_eq!(buffer, encode(&(7u8, number)));
+        }
+        for length in [0, 1, 127, 128, 129, 16_383, 16_384, 70_000] {
+            let (bytes, mut buffer) = (Vec::from_iter((0..length).map(|it| it as u8)), vec![7]);
+            put_with(&mut buffer, |out| out.extend_from_slice(&bytes));
+            assert_eq!(buffer, encode(&(7u8, &bytes)));
+        }
     }
 }

@@ -87,7 +87,29 @@ impl Changes {
         }
     }
 
+    /// Appends a `Create` if the row `is_new`, and otherwise a `Put`. The two closures append its name and
+    /// its value, which should be short.
+    #[inline(always)]
+    pub fn put_with(
+        &mut self,
+        is_new: bool,
+        row: impl FnOnce(&mut Vec<u8>),
+        value: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.0.push(is_new.into());
+        codec::put_with(&mut self.0, row);
+        codec::put_with(&mut self.0, value);
+    }
+
+    /// The same for a `Delete`.
+    #[inline(always)]
+    pub fn delete_with(&mut self, row: impl FnOnce(&mut Vec<u8>)) {
+        self.0.push(2);
+        codec::put_with(&mut self.0, row);
+    }
+
     /// The encoded size so far, in bytes.
+    #[inline]
     pub fn size(&self) -> usize {
         self.0.len()
     }

@@ -2,19 +2,20 @@
 //!
 //! [`Leader`] itself only runs requests, in [`crate::txn`]. All else is a part that owns its state and
 //! is lent a [`Context`](crate::context::Context). No part calls the leader. [`control`] hands each
-//! its messages and rows, and [`wake`] runs the requests whose wait a part has ended.
+//! its messages and rows, [`timers`] gives each its time, and [`wake`] runs the requests whose wait a part
+//! has ended.
 
 mod control;
+mod timers;
 mod wake;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Blob, Clock, Instant, NodeId, SlotRange, Threshold, TimeLeft,
+    Address, Blob, Clock, Instant, NodeId, SlotRange, TimeLeft,
     codec::Malformed,
     consistency::Consistency,
-    coverage,
     cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
@@ -25,11 +26,7 @@ use tallyport_model::{
 
 use crate::{
     Counters, Effect, Engine, Report, Standby, Tuning,
-    backup::{
-        pin::Pins,
-        pinned_read::PinnedReads,
-        restore::{Restoration, RestoreTarget},
-    },
+    backup::{pin::Pins, pinned_read::PinnedReads, restore::Restoration},
     context::{Caller, context},
     eval::plan::Draft,
     history::History,
@@ -66,11 +63,6 @@ use crate::{
         reservations::Reservations,
     },
 };
-
-/// A shard that remembers so many commits frees the old ones in this many parts, since every read on its
-/// worker waits meanwhile.
-const MANY_COMMITS: Threshold = Threshold::new(2048, 64);
-const COLLECTIONS_PER_SWEEP: u32 = 8;
 
 /// One shard's state machine, from its leader's election until the next.
 ///
@@ -127,6 +119,8 @@ pub struct Leader {
     pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
     next_sweep: Instant,
+    /// The latest that the next sweep may be, if nothing waits for it.
+    calm_until: Instant,
     /// When a busy shard next frees old versions and records, which would be too many for one sweep.
     next_collection: Option<Instant>,
     /// When the open batch is to be taken even if nobody is waiting for it.
@@ -204,6 +198,7 @@ impl Leader {
             is_shedding: false,
             counters: Counters::default(),
             next_sweep: now,
+            calm_until: now,
             next_collection: None,
             batch_due: None,
         };
@@ -399,107 +394,6 @@ impl Leader {
         Ok(())
     }
 
-    /// Does all that is due: wounds, lookups, deferred requests, expiry and the periodic sweep.
-    pub fn tick(&mut self, clock: &mut Clock) {
-        let now = clock.now();
-        self.intents.wound_younger_holders(now, txn_context!(self));
-        self.jobs.send_wait_notices(now, &self.intents, txn_context!(self));
-        self.readers.look_up_intents(&self.jobs, &mut self.intents, clock, txn_context!(self));
-        self.finish_postponed(clock);
-        self.resume_log_queue(clock);
-        self.resume_deferred(clock);
-        self.resume_awaiting_clocks(clock);
-        for request in self.polled.take_due(now) {
-            self.wake(request, clock);
-            self.wake_waiters(clock);
-        }
-        let (parked_jobs, batch_is_full) = (self.jobs.len(), self.batch_is_full());
-        // A standby's keys expire when those of the cluster that it follows do.
-        let is_busy = batch_is_full || self.restoration.is_under_way();
-        self.expirer.poll_index(parked_jobs, is_busy, &self.pins, clock, context!(self));
-        if self.restoration.deadline().is_some_and(|due| due <= now) {
-            let owned = self.owned_range();
-            let target =
-                RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full, owned };
-            self.restoration.tick(target, context!(self));
-        }
-        self.receipt_gc.tick(self.restoration.follows(), clock, &mut self.outbox);
-        self.history.tick(clock, context!(self));
-        self.tick_split(clock);
-        self.kept_commits.remind(self.range.first, now, &self.tuning, &mut self.outbox);
-        if self.next_sweep <= now {
-            self.next_sweep = now + self.tuning.sweep;
-            self.sweep_intents(clock);
-            self.sweep_jobs(clock);
-            self.jobs.lines.sweep(now, txn_context!(self));
-            self.readers.sweep(now, txn_context!(self));
-            self.answer_open_pins(clock);
-            self.sweep_pins(clock);
-            for request in std::mem::take(&mut self.pins.held_back) {
-                self.wake(request, clock);
-            }
-            self.delegated_sums.sweep(now, &self.tuning);
-            self.txn_records.sweep(now, &self.tuning, &mut self.outbox);
-            self.old_versions.forget(&mut self.cache, &self.tuning, now);
-            self.cache.trim(cache::SWEEP_STEPS);
-            self.admit_loads(clock);
-            self.wake_waiters(clock);
-        }
-        if self.next_collection.take_if(|due| *due <= now).is_some() {
-            coverage::reached("a busy shard collects between two sweeps");
-            self.txn_records.collect_old_pages(now, &self.tuning, &mut self.outbox);
-            self.old_versions.forget(&mut self.cache, &self.tuning, now);
-        }
-        if self.cache.recent_commits() >= MANY_COMMITS.get() {
-            self.next_collection.get_or_insert(now + self.tuning.sweep / COLLECTIONS_PER_SWEEP);
-        }
-        self.serve_reservations(clock);
-        if self.batch_due.take_if(|due| *due <= now).is_some() {
-            self.outbox.expedite(self.outbox.open_batch());
-        }
-    }
-
-    /// When [`Leader::tick`] is next needed. An idle shard needs none.
-    pub fn deadline(&self) -> Option<Instant> {
-        let idle = self.intents.is_empty()
-            && self.locks.is_empty()
-            && self.delegated_sums.is_empty()
-            && self.jobs.is_empty()
-            && self.jobs.lines.is_empty()
-            && self.readers.is_empty()
-            && self.pins.is_empty()
-            && self.txn_records.is_idle()
-            && !self.cache.has_history()
-            // mutant: idle_trim
-            && self.cache.bytes() <= self.cache.budget;
-        let sweep = (!idle).then_some(self.next_sweep);
-        let at_once = (self.is_room_awaited() && !self.batch_is_full()).then_some(Instant(0));
-        let (expiry_index, never) = (self.cache.expiry_index.deadline(), Instant(u64::MAX));
-        let dues = [
-            sweep,
-            self.next_collection,
-            at_once,
-            self.log_queue.deadline(),
-            self.repeated_names.deadline(),
-            self.turn_budget.deadline(),
-            expiry_index.filter(|_| !self.restoration.is_under_way()),
-            self.expirer.clocks.deadline(&self.outbox),
-            self.polled.deadline(),
-            self.reservations.deadline(),
-            self.receipt_gc.deadline(),
-            self.kept_commits.deadline(),
-            self.history.deadline(),
-            self.split_deadline(),
-            self.restoration.deadline(),
-            self.batch_due,
-            self.locks.next_wound_due(),
-            self.jobs.deadline(),
-            self.readers.deadline(),
-        ];
-        let first = dues.iter().fold(never, |first, due| first.min(due.unwrap_or(never)));
-        (first != never).then_some(first)
-    }
-
     /// Call this just before taking the last batch ahead of a leader transfer, so that the
     /// successor need not wait for its clock. A later read waits for the read-timestamp bound to be raised again.
     pub fn lower_max_read_ts(&mut self, clock: &Clock) {
@@ -508,26 +402,33 @@ impl Leader {
 
     /// The next log entry, if it is time for one. Changes that nobody waits for, such as
     /// Resolves, linger in the hope of riding with others.
+    #[inline]
     pub fn take_batch(&mut self, now: Instant) -> Option<Bytes> {
         if self.outbox.is_urgent() {
-            self.batch_due = None;
-            self.history.pages.close(&mut self.outbox);
-            self.close_split_batch();
-            self.txn_records.note_key_count(self.cache.key_count);
-            self.txn_records.close_page(now, &self.tuning, &mut self.outbox);
-            let (id, batch) = (self.outbox.open_batch(), self.outbox.take_batch());
-            self.follow_split_batch(&batch);
-            self.log_queue.note_proposed(id, batch.len(), &self.outbox, now);
-            assert!(batch.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes", batch.len());
-            return Some(batch);
+            return Some(self.close_batch(now));
         }
-        if self.entry_size().bytes > 0 || self.outbox.is_awaited() {
-            self.batch_due.get_or_insert(now + self.tuning.linger);
+        if self.batch_due.is_none() && (self.entry_size().bytes > 0 || self.outbox.is_awaited()) {
+            self.batch_due = Some(now + self.tuning.linger);
         }
         None
     }
 
+    #[inline(never)]
+    fn close_batch(&mut self, now: Instant) -> Bytes {
+        self.batch_due = None;
+        self.history.pages.close(&mut self.outbox);
+        self.close_split_batch();
+        self.txn_records.note_key_count(self.cache.key_count);
+        self.txn_records.close_page(now, &mut self.outbox);
+        let (id, batch) = (self.outbox.open_batch(), self.outbox.take_batch());
+        self.follow_split_batch(&batch);
+        self.log_queue.note_proposed(id, batch.len(), &self.outbox, now);
+        assert!(batch.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes", batch.len());
+        batch
+    }
+
     /// Whether to ask a majority, now, to confirm that this leader still leads.
+    #[inline]
     pub fn take_round(&mut self) -> bool {
         self.outbox.take_round()
     }
@@ -552,6 +453,7 @@ impl Leader {
     }
 
     /// The messages that may now leave, in order. The node takes them out at the end of each turn.
+    #[inline]
     pub fn outgoing(&mut self) -> &mut Outgoing {
         &mut self.outbox.outgoing
     }
@@ -588,11 +490,13 @@ impl Leader {
     }
 
     /// While the disk is full, writes that add data are refused. Deletes, reads and resolves go on.
+    #[inline]
     pub fn refuse_writes(&mut self, disk_is_full: bool) {
         self.disk_is_full = disk_is_full;
     }
 
     /// Says how much room those disks have left for deletes and lifetimes.
+    #[inline]
     pub fn note_reserve(&mut self, reserve: Reserve) {
         self.full_disk_allowance.reserve = reserve;
     }
@@ -605,6 +509,7 @@ impl Leader {
 
     /// Whether it is giving the anchor of an inherited intent its time to answer, which a successor
     /// would start again. This ends within two seconds in which its log works.
+    #[inline]
     pub fn is_timing_an_anchor(&self) -> bool {
         self.intents.is_timing_an_anchor()
     }

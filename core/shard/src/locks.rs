@@ -400,8 +400,9 @@ impl LockTable {
     }
 
     /// When [`LockTable::take_holders_to_wound`] may next have any to give.
+    #[inline]
     pub fn next_wound_due(&self) -> Option<Instant> {
-        self.wound_timers.first().map(|(due, _)| *due)
+        (!self.wound_timers.is_empty()).then(|| self.wound_timers.first().map(|(due, _)| *due))?
     }
 
     /// The holders whose grace is over, and that are in the way of an older waiter. One may be given
@@ -453,8 +454,10 @@ impl LockTable {
         readers
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.locks.is_empty() && self.light.is_empty()
+    /// Whether any lock is more than a light hold.
+    #[inline]
+    pub fn has_inflated(&self) -> bool {
+        !self.locks.is_empty()
     }
 
     /// Whether any lock's waiters may be able to go on.

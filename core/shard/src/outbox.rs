@@ -43,7 +43,8 @@ impl From<Effect> for Letter {
 
 #[derive(Default)]
 pub struct Outbox {
-    changes: Changes,
+    /// The open batch.
+    pub changes: Changes,
     scratch: Vec<u8>,
     /// The size of the large replies, made since the last batch, that the open one does not hold.
     pub reply_bytes: usize,
@@ -91,10 +92,12 @@ impl Outbox {
     }
 
     /// The batch that a change made now will be in.
+    #[inline]
     pub fn open_batch(&self) -> BatchId {
         self.taken.next()
     }
 
+    #[inline]
     pub fn has_committed(&self, batch: BatchId) -> bool {
         // mutant: skip_only_held
         batch <= self.committed
@@ -109,6 +112,7 @@ impl Outbox {
         self.highest_read
     }
 
+    #[inline]
     pub fn size(&self) -> usize {
         self.changes.size()
     }
@@ -118,11 +122,13 @@ impl Outbox {
         self.changes.encoded()
     }
 
+    #[inline]
     pub fn is_urgent(&self) -> bool {
         self.urgent
     }
 
     /// Whether anything at all waits for the open batch.
+    #[inline]
     pub fn is_awaited(&self) -> bool {
         self.urgent || self.awaiting_batch.len() as u64 > self.taken.0 - self.committed.0
     }
@@ -130,6 +136,12 @@ impl Outbox {
     #[inline(never)]
     pub fn log(&mut self, change: Change) {
         self.changes.push(change);
+    }
+
+    /// Logs a deletion. It is inlined, for names of a fixed length.
+    #[inline(always)]
+    pub fn delete(&mut self, row: &[u8]) {
+        self.changes.delete_with(|out| out.extend_from_slice(row));
     }
 
     pub fn put(&mut self, row: &[u8], value: &impl Serialize) {
@@ -223,15 +235,20 @@ impl Outbox {
     }
 
     /// As [`Outbox::after`], for what is worth no log entry of its own. The batch now counts as awaited.
-    #[inline(never)]
+    #[inline]
     pub fn eventually(&mut self, batch: BatchId) -> &mut Outgoing {
         let Some(place) = batch.0.checked_sub(self.committed.next().0) else {
             return &mut self.outgoing;
         };
         while self.awaiting_batch.len() <= place as usize {
-            self.awaiting_batch.push_back(self.spare.pop().unwrap_or_default());
+            self.await_another_batch();
         }
         &mut self.awaiting_batch[place as usize]
+    }
+
+    #[inline(never)]
+    fn await_another_batch(&mut self) {
+        self.awaiting_batch.push_back(self.spare.pop().unwrap_or_default());
     }
 
     /// The first round that will begin after now, if anybody asks for one.
@@ -239,6 +256,7 @@ impl Outbox {
         self.rounds_begun.next()
     }
 
+    #[inline]
     pub fn has_confirmed(&self, round: RoundId) -> bool {
         round <= self.rounds_confirmed
     }
@@ -268,22 +286,28 @@ impl Outbox {
     fn await_round(&mut self, round: RoundId, batch: BatchId, answers: usize) -> &mut Outgoing {
         self.expedite(batch);
         let batch = batch.max(self.committed);
-        let before = self.awaiting_round.iter().rposition(|held| held.round <= round);
-        let is_alike = |&place: &usize| {
-            let held = &self.awaiting_round[place];
-            held.round == round && held.batch.max(self.committed) == batch
-        };
-        let place = before.filter(is_alike).unwrap_or_else(|| {
-            let (place, messages) =
-                (before.map_or(0, |it| it + 1), self.spare.pop().unwrap_or_default());
-            self.awaiting_round.insert(place, Unconfirmed { round, batch, messages, answers: 0 });
-            place
-        });
+        let is_alike =
+            |held: &Unconfirmed| held.round == round && held.batch.max(self.committed) == batch;
+        let mut end = self.awaiting_round.len();
+        while end > 0 && self.awaiting_round[end - 1].round > round {
+            end -= 1;
+        }
+        if end == 0 || !is_alike(&self.awaiting_round[end - 1]) {
+            let messages = self.spare.pop().unwrap_or_default();
+            let new = Unconfirmed { round, batch, messages, answers: 0 };
+            match end == self.awaiting_round.len() {
+                true => self.awaiting_round.push_back(new),
+                false => self.awaiting_round.insert(end, new),
+            }
+            end += 1;
+        }
+        let held = &mut self.awaiting_round[end - 1];
         self.unconfirmed += answers;
-        self.awaiting_round[place].answers += answers;
-        &mut self.awaiting_round[place].messages
+        held.answers += answers;
+        &mut held.messages
     }
 
+    #[inline]
     pub fn expedite(&mut self, batch: BatchId) {
         self.urgent |= batch > self.taken;
     }
@@ -302,6 +326,7 @@ impl Outbox {
         self.changes.take()
     }
 
+    #[inline]
     pub fn take_round(&mut self) -> bool {
         let wanted = self.rounds_wanted > self.rounds_begun;
         self.rounds_begun = self.rounds_begun.max(self.rounds_wanted);

@@ -167,12 +167,13 @@ impl RecordRow {
     }
 }
 
-pub fn intent(attempt: Attempt) -> RowName {
-    join(&[
-        &[LEDGER, INTENT],
-        &attempt.start_ts.0.to_be_bytes(),
-        &attempt.incarnation.to_be_bytes(),
-    ])
+#[inline]
+pub fn intent(attempt: Attempt) -> [u8; 18] {
+    let mut name = [LEDGER; 18];
+    name[1] = INTENT;
+    name[2..10].copy_from_slice(&attempt.start_ts.0.to_be_bytes());
+    name[10..].copy_from_slice(&attempt.incarnation.to_be_bytes());
+    name
 }
 
 pub fn emptied(attempt: Attempt) -> RowName {
@@ -187,8 +188,10 @@ pub fn kept_commit(attempt: Attempt, participant: Slot) -> RowName {
     join(&[&[LEDGER, KEPT_COMMIT], &intent(attempt)[2..], &participant.0.to_be_bytes()])
 }
 
-pub fn page(number: u64) -> RowName {
-    join(&[&[LEDGER, PAGE], &number.to_be_bytes()])
+#[inline]
+pub fn page(number: u64) -> [u8; 10] {
+    let [a, b, c, d, e, f, g, h] = number.to_be_bytes();
+    [LEDGER, PAGE, a, b, c, d, e, f, g, h]
 }
 
 /// No client may send a key too long for its length here, whose rows could pass for another's.

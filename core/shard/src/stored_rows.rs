@@ -12,10 +12,10 @@ fn the_names_of_rows_match_their_golden_bytes() {
     let samples = [
         ("marks", row_keys::MARKS.into()),
         ("the latest expiry", row_keys::EXPIRED_THROUGH.into()),
-        ("an intent", row_keys::intent(attempt)),
+        ("an intent", row_keys::intent(attempt)[..].into()),
         ("a hash emptied under an intent", row_keys::emptied(attempt)),
         ("the start of a resolution", row_keys::RESOLUTION.into()),
-        ("a page of records", row_keys::page(5)),
+        ("a page of records", row_keys::page(5)[..].into()),
         ("retention", row_keys::RETENTION.into()),
         ("restoration", row_keys::RESTORATION.into()),
         ("the settings of history", row_keys::HISTORY.into()),

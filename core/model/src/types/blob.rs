@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use self::Length::*;
 
 const INLINE: usize = 23;
+const ZEROS: u64 = u64::from_le_bytes(*b"00000000");
 
 /// A key, a field, a value or an ID.
 #[derive(Clone)]
@@ -45,6 +46,19 @@ const LENGTHS: [Length; INLINE + 1] = [
 ];
 const _: () = assert!(size_of::<Option<Blob>>() == 24);
 
+impl Inline {
+    #[inline(always)]
+    fn new(source: &[u8], length: Length) -> Inline {
+        Inline::from_words(words_of(source), length)
+    }
+
+    #[inline(always)]
+    fn from_words(words: [u64; 3], length: Length) -> Inline {
+        let words = words.map(u64::to_le_bytes);
+        Inline { bytes: *words.as_flattened().first_chunk().expect("they are longer"), length }
+    }
+}
+
 impl Blob {
     /// Copies `source`, without allocating if it is short.
     #[inline]
@@ -52,12 +66,35 @@ impl Blob {
         let Some(&length) = LENGTHS.get(source.len()) else {
             return Blob(Repr::Shared(source.into()));
         };
-        let words = words_of(source).map(u64::to_le_bytes);
-        let bytes = *words.as_flattened().first_chunk().expect("three words are longer");
-        Blob(Repr::Inline(Inline { bytes, length }))
+        Blob(Repr::Inline(Inline::new(source, length)))
+    }
+
+    /// Whether it has these bytes. Short ones are compared without a call.
+    #[inline(always)]
+    pub fn is(&self, other: &[u8]) -> bool {
+        match &self.0 {
+            Repr::Inline(ours) => {
+                ours.length as usize == other.len() && *ours == Inline::new(other, ours.length)
+            }
+            Repr::Shared(ours) => **ours == *other,
+        }
+    }
+
+    /// Appends its bytes. Short ones are copied without a call.
+    #[inline(always)]
+    pub fn append_to(&self, buffer: &mut Vec<u8>) {
+        match &self.0 {
+            Repr::Inline(Inline { bytes, length }) => {
+                let end = buffer.len() + *length as usize;
+                buffer.extend_from_slice(bytes);
+                buffer.truncate(end);
+            }
+            Repr::Shared(bytes) => buffer.extend_from_slice(bytes),
+        }
     }
 
     /// Memory held beyond the blob itself.
+    #[inline]
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
             Repr::Inline(_) => 0,
@@ -91,6 +128,19 @@ pub(super) fn words_of(bytes: &[u8]) -> [u64; 3] {
 /// The integer that these bytes spell. As in Redis, `+1`, `01` and `-0` spell none.
 #[inline]
 pub fn integer(bytes: &[u8]) -> Option<i64> {
+    let (1..=8, [b'1'..=b'9', ..]) = (bytes.len(), bytes) else { return any_integer(bytes) };
+    // Up to eight digits are checked and summed within one word.
+    let digits = (words_of(bytes)[0] ^ ZEROS) << (64 - 8 * bytes.len());
+    if (digits | digits.wrapping_add(0x7676_7676_7676_7676)) & 0x8080_8080_8080_8080 != 0 {
+        return None;
+    }
+    let pairs = (digits.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
+    let fours = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
+    Some((fours.wrapping_mul(10_000 << 32 | 1) >> 32) as i64)
+}
+
+#[inline(never)]
+fn any_integer(bytes: &[u8]) -> Option<i64> {
     let (sign, digits) = match bytes {
         [b'0'] => return Some(0),
         [b'1'..=b'9', ..] => (1, bytes),
@@ -139,8 +189,23 @@ impl From<&str> for Blob {
 }
 
 impl From<i64> for Blob {
+    #[inline]
     fn from(integer: i64) -> Blob {
-        itoa::Buffer::new().format(integer).into()
+        #[inline(never)]
+        fn spell_any(integer: i64) -> Blob {
+            itoa::Buffer::new().format(integer).into()
+        }
+        let number @ ..100_000_000 = integer as u64 else { return spell_any(integer) };
+        // Each part of the word is divided in two, until each byte is a digit.
+        let halve = |whole: u64, high: u64, unit: u64, bits: u32| {
+            whole.wrapping_sub(high.wrapping_mul(unit)) << bits | high
+        };
+        let fours = halve(number, number / 10_000, 10_000, 32);
+        let pairs = halve(fours, (fours.wrapping_mul(10_486) >> 20) & 0x7f_0000_007f, 100, 16);
+        let digits = halve(pairs, (pairs.wrapping_mul(103) >> 10) & 0x000f_000f_000f_000f, 10, 8);
+        let zeros = (digits | 1 << 56).trailing_zeros() as usize / 8;
+        let words = [(digits | ZEROS) >> (8 * zeros), 0, 0];
+        Blob(Repr::Inline(Inline::from_words(words, LENGTHS[8 - zeros])))
     }
 }
 
@@ -215,6 +280,39 @@ mod tests {
         for text in &texts {
             assert_eq!(*Blob::new(text), **text);
             assert!(texts.iter().all(|it| (Blob::new(it) == Blob::new(text)) == (it == text)));
+        }
+    }
+
+    #[test]
+    fn short_integers_are_spelt_and_read_as_long_ones_are() {
+        let edges = (0..12).flat_map(|power| [-1, 0, 1].map(|it| 10i64.pow(power) + it));
+        for number in (-20..20_000).chain((0..100_100_000).step_by(9973)).chain(edges) {
+            let blob = Blob::from(number);
+            assert_eq!((&blob, integer(&blob)), (&number.to_string()[..].into(), Some(number)));
+        }
+        for (length, byte) in (1..=8).flat_map(|it| (0..=255).map(move |byte| (it, byte))) {
+            for place in 0..length {
+                let mut text = b"19283749"[..length].to_vec();
+                text[place] = byte;
+                assert_eq!(integer(&text), any_integer(&text), "{text:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_blob_is_compared_and_appended_as_its_bytes_are() {
+        for length in 0..30 {
+            let mut bytes = Vec::from_iter(1..=length);
+            let (blob, mut buffer) = (Blob::new(&bytes), vec![9]);
+            blob.append_to(&mut buffer);
+            assert!(blob.is(&bytes) && buffer[1..] == bytes);
+            for place in 0..bytes.len() {
+                bytes[place] ^= 1;
+                assert!(!blob.is(&bytes));
+                bytes[place] ^= 1;
+            }
+            bytes.push(0);
+            assert!(!blob.is(&bytes));
         }
     }
 }

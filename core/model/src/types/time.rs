@@ -407,6 +407,12 @@ impl Clock {
         (self.agreed_wall(self.now).latest.0 / 1_000_000) as UnixMillis
     }
 
+    /// If so, [`Clock::wall`] is later than this time. It is much cheaper than that.
+    #[inline]
+    pub fn is_wall_after(&self, time: UnixMillis) -> bool {
+        i128::from(time) * 1_000_000 + 1_000_000 <= i128::from(self.agreed_wall.latest.0)
+    }
+
     /// The same at a recent instant.
     pub fn wall_when(&self, instant: Instant) -> UnixMillis {
         let (wall, told) = (self.agreed_wall.latest, self.own_wall.1);

@@ -105,7 +105,8 @@ pub struct AwaitingClocks {
 impl AwaitingClocks {
     #[inline]
     pub fn deadline(&self, outbox: &Outbox) -> Option<Instant> {
-        if self.by_round.keys().next().is_some_and(|&round| outbox.has_confirmed(round)) {
+        let first = || self.by_round.keys().next();
+        if !self.by_round.is_empty() && first().is_some_and(|&round| outbox.has_confirmed(round)) {
             return Some(Instant(0));
         }
         (!self.requests.is_empty()).then_some(self.due)
@@ -216,8 +217,13 @@ pub fn latest_passed(clock: &Clock) -> UnixMillis {
 
 /// A time with which a key has expired, unless no clock that counts has reached it. In a dispute the
 /// faster one counts, since the key may have gone before that began.
+#[inline]
 pub fn if_credible(expired: UnixMillis, clock: &Clock) -> UnixMillis {
-    expired.min(clock.wall().max(clock.wall_reached()) - 1)
+    #[cold]
+    fn latest_credible(clock: &Clock) -> UnixMillis {
+        clock.wall().max(clock.wall_reached()) - 1
+    }
+    if clock.is_wall_after(expired) { expired } else { expired.min(latest_credible(clock)) }
 }
 
 /// Whether this time cannot come while a request lives. Another leader takes it to have passed only if

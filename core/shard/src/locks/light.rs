@@ -59,10 +59,6 @@ impl LightHolds {
         &mut self.buckets[self.place(key)]
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.holds.is_empty()
-    }
-
     /// If so, the key has no lock of either kind. If not, it may still have none.
     #[inline(always)]
     pub fn is_surely_free(&self, key: KeyId) -> bool {

@@ -523,6 +523,7 @@ impl Cache {
         self.rewind(id, self.census.timestamp_for(id, point))
     }
 
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.key_bytes + self.new_receipts.bytes + self.undo_log.bytes + self.census.bytes()
     }
@@ -606,13 +607,24 @@ impl Cache {
     }
 
     /// What the old versions take, with the values that replaced them.
+    #[inline]
     pub fn history_bytes(&self) -> usize {
         self.undo_log.bytes + self.committed_bytes
     }
 
     /// Whether there is anything to [forget](Cache::forget).
+    #[inline]
     pub fn has_history(&self) -> bool {
         !self.commits.is_empty() || !self.receipt_keys.is_empty() || !self.discarded.is_empty()
+    }
+
+    /// Whether it has memory to free that cannot wait.
+    #[inline]
+    pub fn needs_sweep(&self) -> bool {
+        // mutant: idle_trim
+        self.bytes() > self.budget
+            || self.history_bytes() > self.budget / 4
+            || !self.discarded.is_empty()
     }
 
     /// Forgets the versions that were overwritten more than `undo_log` ago, and younger ones too

@@ -53,8 +53,10 @@ pub struct Acknowledgements {
     /// Those that wait for an exposed voter, each until its time.
     waiting: VecDeque<(Instant, Span, Acknowledgement)>,
     kept: BTreeMap<Attempt, (Span, Acknowledgement)>,
-    /// The spans of the waiting and the kept, for a `Resolve` that comes again.
+    /// The spans of the waiting and the kept, for a `Resolve` that comes again. That is rare, so the
+    /// last `unlisted` of the waiting are entered only then.
     spans: HashMap<Attempt, Span>,
+    unlisted: usize,
     next_review: Instant,
 }
 
@@ -64,6 +66,7 @@ impl Acknowledgements {
     }
 
     /// Answers once the open batch has committed, at the earliest.
+    #[inline]
     pub fn owe(&mut self, owed: Acknowledgement, outbox: &mut Outbox) {
         // mutant: hold_resolved
         let batch = outbox.open_batch();
@@ -74,8 +77,18 @@ impl Acknowledgements {
         self.uncommitted.push_back((batch, owed));
     }
 
+    /// Whether news of the voters could change anything.
+    #[inline]
+    fn needs_voters(&self, now: Instant, outbox: &Outbox) -> bool {
+        self.uncommitted.front().is_some_and(|(batch, _)| outbox.has_committed(*batch))
+            || !self.waiting.is_empty()
+            || !self.kept.is_empty() && self.next_review <= now
+            || self.voters.is_empty()
+    }
+
+    #[inline(never)]
     fn answer(&mut self, now: Instant, patience: Duration, outbox: &mut Outbox) {
-        let Acknowledgements { voters, uncommitted, waiting, kept, spans, .. } = self;
+        let Acknowledgements { voters, uncommitted, waiting, kept, spans, unlisted, .. } = self;
         let exposes = |span: &Span| {
             // mutant: kept_commit
             voters.iter().any(|&(has, sent)| has < span.resolved_in && span.prepared_in <= sent)
@@ -85,39 +98,66 @@ impl Acknowledgements {
             uncommitted.pop_front_if(|(batch, _)| outbox.has_committed(*batch))
         {
             let span = (owed.prepared_in.map(|prepared_in| Span { prepared_in, resolved_in }))
-                .or_else(|| spans.get(&owed.attempt).copied())
+                .or_else(|| span_of(owed.attempt, (spans, unlisted), waiting))
                 .or((owed.attempt.start_ts <= self.inherited_through).then_some(inherited));
             match span.filter(exposes) {
                 Some(span) => {
-                    spans.insert(owed.attempt, span);
+                    *unlisted += 1;
                     waiting.push_back((now + patience, span, owed));
                 }
                 None => owed.send(&mut outbox.outgoing),
             }
         }
-        let mut release = |owed: &Acknowledgement, outbox: &mut Outbox| {
-            spans.remove(&owed.attempt);
-            owed.send(&mut outbox.outgoing);
-        };
         while let Some((_, span, owed)) =
             waiting.pop_front_if(|(due, span, _)| *due <= now || !exposes(span))
         {
-            if exposes(&span) {
-                coverage::reached("an anchor is told to keep a commit");
-                let Acknowledgement { attempt, anchor: to, participant, .. } = owed;
-                let message = ToShard::KeepCommit { attempt, participant };
-                outbox.send(Letter::Tell { to, message, routine: false });
-                kept.entry(attempt).or_insert((span, owed));
-            } else {
-                release(&owed, outbox);
+            *unlisted = waiting.len().min(*unlisted);
+            match exposes(&span) {
+                true => keep((span, owed), kept, spans, outbox),
+                false => release(&owed, spans, outbox),
             }
         }
-        if self.next_review <= now {
+        if !kept.is_empty() && self.next_review <= now {
             self.next_review = now + REVIEW_INTERVAL;
             kept.extract_if(.., |_, (span, _)| !exposes(span))
-                .for_each(|(_, (_, owed))| release(&owed, outbox));
+                .for_each(|(_, (_, owed))| release(&owed, spans, outbox));
         }
     }
+}
+
+#[cold]
+fn span_of(
+    attempt: Attempt,
+    (spans, unlisted): (&mut HashMap<Attempt, Span>, &mut usize),
+    waiting: &VecDeque<(Instant, Span, Acknowledgement)>,
+) -> Option<Span> {
+    // mutant: repeated_resolve_finds_span
+    let newest = waiting.range(waiting.len() - std::mem::take(unlisted)..);
+    spans.extend(newest.map(|(_, span, owed)| (owed.attempt, *span)));
+    spans.get(&attempt).copied()
+}
+
+#[cold]
+fn keep(
+    (span, owed): (Span, Acknowledgement),
+    kept: &mut BTreeMap<Attempt, (Span, Acknowledgement)>,
+    spans: &mut HashMap<Attempt, Span>,
+    outbox: &mut Outbox,
+) {
+    coverage::reached("an anchor is told to keep a commit");
+    let Acknowledgement { attempt, anchor: to, participant, .. } = owed;
+    let message = ToShard::KeepCommit { attempt, participant };
+    outbox.send(Letter::Tell { to, message, routine: false });
+    kept.entry(attempt).or_insert((span, owed));
+    spans.insert(attempt, span);
+}
+
+#[inline]
+fn release(owed: &Acknowledgement, spans: &mut HashMap<Attempt, Span>, outbox: &mut Outbox) {
+    if !spans.is_empty() {
+        spans.remove(&owed.attempt);
+    }
+    owed.send(&mut outbox.outgoing);
 }
 
 impl Acknowledgement {
@@ -131,11 +171,39 @@ impl Acknowledgement {
 impl Leader {
     /// Takes how many batches each voter has on its disk, and how many it may have been sent. Call it in
     /// every turn.
+    #[inline]
     pub fn note_voters(&mut self, reach: impl Iterator<Item = (u64, u64)>, now: Instant) {
+        if !self.acknowledgements.needs_voters(now, &self.outbox) {
+            return;
+        }
         let batch = |count| BatchId(self.outbox.inherited().0 + count);
         self.acknowledgements.voters.clear();
         self.acknowledgements.voters.extend(reach.map(|(has, sent)| (batch(has), batch(sent))));
         let patience = self.tuning.resend + self.tuning.grace;
         self.acknowledgements.answer(now, patience, &mut self.outbox);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resolve_that_comes_again_waits_for_the_same_voter() {
+        let (mut owing, mut outbox) = (Acknowledgements::new(Timestamp(0)), Outbox::default());
+        owing.voters.push((BatchId(0), BatchId(9)));
+        let attempt = Attempt { start_ts: Timestamp(5), incarnation: 1 };
+        for prepared_in in [Some(BatchId(1)), None] {
+            let owed =
+                Acknowledgement { attempt, anchor: Slot(1), participant: Slot(2), prepared_in };
+            owing.owe(owed, &mut outbox);
+            outbox.take_batch();
+            outbox.committed(outbox.open_batch().previous());
+            owing.answer(Instant(0), Duration::from_secs(1), &mut outbox);
+            assert!(outbox.outgoing.is_empty());
+        }
+        owing.voters[0].0 = BatchId(1);
+        owing.answer(Instant(0), Duration::from_secs(1), &mut outbox);
+        assert!(outbox.outgoing.iter().count() == 2 && owing.spans.is_empty());
     }
 }

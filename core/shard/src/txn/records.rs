@@ -11,30 +11,25 @@
 //!
 //! All that one batch adds is one row, a *page*, and is collected as one.
 
-mod by_start;
+mod index;
 mod page;
+mod record;
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use tallyport_model::{
-    Blob, Instant, Slot, Timestamp,
+    Instant, Slot, Timestamp,
     codec::{self, Malformed},
     consistency::Consistency,
     coverage,
-    protocol::{Attempt, Commit, Refusal, Relay, ToShard, WriteResult},
-    records::{Outgoing, Recipient, Resolve},
-    request::{Outcome, Receipt},
+    protocol::{Attempt, Refusal, Relay, WriteResult},
     rows::Change,
-    stored::StoredDecision,
     verify,
 };
 
-use self::{
-    by_start::ByStart,
-    page::{Entry, Kind, Page, Pages, Position},
-};
+use self::page::{Kind, Page, Pages, Walk};
+pub use self::record::{OwedReceipt, Record};
 use crate::{
     Tuning,
     ids::BatchId,
@@ -53,91 +48,6 @@ pub const EXPIRY_INCARNATION: u64 = 0;
 const MIN_GC_PAGES: usize = 16;
 const GC_DIVISOR: usize = 64;
 
-/// The one place that says how an attempt ended, or a [`Relay`]'s copy of that.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Record {
-    #[serde(with = "StoredDecision")]
-    pub result: Result<WriteResult, Refusal>,
-    /// The shard that decided, as the attempt names it.
-    pub anchor: Slot,
-    /// The participants of a commit that are not known to have resolved it.
-    pub unresolved: SmallVec<[Slot; 8]>,
-    pub receipt: Option<OwedReceipt>,
-    /// This shard, if the record is a copy.
-    pub keeper: Option<Slot>,
-    /// When the transaction's first attempt started, if this is the commit of a retry.
-    pub first_start: Option<Timestamp>,
-}
-
-/// What the participant that claimed the receipt needs, besides the outputs, to write it.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct OwedReceipt {
-    pub to: Slot,
-    pub fingerprint: u64,
-    pub memo: Blob,
-}
-
-impl Record {
-    /// The record is a few bytes long whatever the refusal. In place of a twin's reply it says
-    /// "try again", and the next attempt finds that reply in the receipt.
-    pub fn refused(refusal: &Refusal) -> Record {
-        let refusal = match refusal {
-            // mutant: record_without_receipt
-            Refusal::Settled(receipt) if !matches!(receipt.outcome, Outcome::Aborted(_)) => {
-                Refusal::Wounded
-            }
-            Refusal::Stopped(_) => Refusal::Wounded,
-            small => small.clone(),
-        };
-        let unresolved = SmallVec::new();
-        Record {
-            result: Err(refusal),
-            anchor: Slot(0),
-            unresolved,
-            receipt: None,
-            keeper: None,
-            first_start: None,
-        }
-    }
-
-    /// A copy needs no outputs, since only the receipt does.
-    pub fn copy(anchor: Slot, at: Timestamp, relay: Relay) -> Record {
-        let result = Ok(WriteResult { at, outputs: Default::default() });
-        let (unresolved, keeper) = (relay.participants.into(), Some(relay.keeper));
-        Record { result, anchor, unresolved, receipt: None, keeper, first_start: None }
-    }
-
-    /// What to tell `participant`, if the attempt committed.
-    pub fn commit_for(&self, participant: Slot) -> Option<Commit> {
-        let done = self.result.as_ref().ok()?;
-        let receipt = self.receipt.as_ref().filter(|owed| owed.to == participant).map(|owed| {
-            let outcome =
-                Outcome::Committed { outputs: done.outputs.clone(), memo: owed.memo.clone() };
-            Box::new(Receipt { fingerprint: owed.fingerprint, outcome })
-        });
-        let relay = receipt.as_ref().and_then(|_| Relay::to_others(participant, &self.unresolved));
-        Some(Commit { at: done.at, receipt, relay })
-    }
-
-    /// Writes a `Resolve` for each participant that has yet to resolve it.
-    fn send_resolves(&self, attempt: Attempt, routine: bool, out: &mut Outgoing) {
-        let Ok(WriteResult { at, .. }) = self.result else { return };
-        let anchor = self.keeper.unwrap_or(self.anchor);
-        for &participant in &self.unresolved {
-            let to = Recipient::Slot { slot: participant, routine };
-            if self.receipt.as_ref().is_some_and(|owed| owed.to == participant) {
-                let commit = self.commit_for(participant).expect("it has committed");
-                out.push(to, &ToShard::Resolve { attempt, anchor, participant, commit });
-            } else {
-                out.push(
-                    to,
-                    &Resolve { attempt, anchor, participant, at, receipt: None, relay: None },
-                );
-            }
-        }
-    }
-}
-
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     pub gc_threshold: Timestamp,
@@ -147,6 +57,17 @@ pub struct Marks {
     pub key_count: u64,
     /// The commits on all pages before this one have been resolved by all their participants.
     first_unresolved: u64,
+}
+
+impl Marks {
+    /// Writes them as serde would. Nearly every batch does so.
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        let timestamps = [self.gc_threshold, self.max_read_ts, self.highest_commit];
+        out.extend_from_slice(timestamps.map(|it| it.0.to_le_bytes()).as_flattened());
+        codec::put_number(self.key_count, out);
+        codec::put_number(self.first_unresolved, out);
+    }
 }
 
 #[cfg(test)]
@@ -185,12 +106,10 @@ pub struct TxnRecords {
     old_max_read_ts: (Timestamp, BatchId),
     max_read_ts_batch: BatchId,
     pages: Pages,
-    records: ByStart,
-    resolved: ByStart,
     /// The size of the outputs in all the records.
     pub output_bytes: usize,
-    awaiting_gc: VecDeque<(Instant, u64)>,
-    /// When each page is next checked for unacknowledged Resolves, and which check that is.
+    /// The pages that have been found to have unacknowledged Resolves, or were inherited: when each is
+    /// next checked, its number, and which check that is.
     reminders: VecDeque<(Instant, u64, u32)>,
 }
 
@@ -204,10 +123,9 @@ impl TxnRecords {
 
     /// Pages must come in order.
     pub fn recover_page(&mut self, number: u64, row: &[u8], now: Instant) -> Result<(), Malformed> {
-        if self.pages.closed.contains_key(&number) {
-            return Err(Malformed::new(format_args!("page {number} of the records is repeated")));
+        if number == u64::MAX || !self.pages.number_open_page(number) {
+            return Err(Malformed::new(format_args!("page {number} of the records is misplaced")));
         }
-        self.pages.open_number = number;
         self.pages.open.lines.extend_from_slice(row);
         let mut rest = row;
         while !rest.is_empty() {
@@ -219,47 +137,40 @@ impl TxnRecords {
             if record.is_some() && self.has_record(attempt) {
                 return Err(Malformed::new(format_args!("{attempt:?} has two records")));
             }
-            match record {
-                Some(record) => self.insert_record(attempt, record, start),
-                None => self.insert_resolved(attempt, start),
-            }
+            record.iter().for_each(|record| self.count_outputs(record));
+            self.pages.insert(attempt, record.as_ref(), start);
         }
-        self.pages.close();
-        self.awaiting_gc.push_back((now, number));
-        // The newest are the likeliest to be still blocking somebody.
-        self.reminders.push_front((now, number, 1));
-        self.pages.open_number =
-            number.checked_add(1).ok_or_else(|| Malformed::new("a page's number is too high"))?;
+        self.pages.close(now);
         Ok(())
     }
 
     /// Follows another leader's collection of a page.
     pub fn drop_page(&mut self, number: u64) {
-        self.remove_page(number);
-        let is_it = |(_, page): &(Instant, u64)| *page == number;
-        self.awaiting_gc.iter().position(is_it).map(|place| self.awaiting_gc.remove(place));
-        let reminder = self.reminders.iter().rposition(|&(_, page, _)| page == number);
-        reminder.map(|place| self.reminders.remove(place));
+        self.pages.place_of(number).into_iter().for_each(|place| self.remove_page(place));
     }
 
     /// Ends recovery. Acknowledgements were not logged one by one, so from the first page that was
     /// owed any, every Resolve is sent again.
     pub fn become_leader(&mut self) {
         let first_unresolved = self.marks.first_unresolved;
-        for (_, page) in
-            self.pages.closed.iter_mut().filter(|(number, _)| **number < first_unresolved)
-        {
-            page.unresolved_records = 0;
+        while let Some(place) = self.pages.walk_to(Walk::Reminders, |_| true) {
+            self.pages.pass(Walk::Reminders);
+            let page = self.pages.page_mut(place);
+            if page.number < first_unresolved {
+                page.unresolved_records = 0;
+            } else {
+                // The newest are the likeliest to be still blocking somebody.
+                self.reminders.push_front((page.closed_at, page.number, 1));
+            }
         }
-        self.pages.open_number = self.pages.open_number.max(first_unresolved);
+        self.pages.open.number = self.pages.open.number.max(first_unresolved);
     }
 
     /// Where a new leader's clock starts. It is above the GC threshold too, and above all that the GC threshold
     /// will be raised to, or the leader would find attempts too old that were born by its own clock.
     pub fn start(&self) -> Timestamp {
         let Marks { gc_threshold, max_read_ts, highest_commit, .. } = self.marks;
-        let start_timestamps =
-            self.pages.iter().flat_map(|(_, page)| &page.entries).map(|it| it.attempt.start_ts);
+        let start_timestamps = self.pages.places().map(|it| self.pages.page(it).latest_start);
         // mutant: ceiling
         // mutant: above_commits
         // mutant: start_floor
@@ -272,46 +183,51 @@ impl TxnRecords {
     }
 
     pub fn len(&self) -> usize {
-        self.records.len() + self.resolved.len()
+        self.pages.len()
     }
 
+    #[inline]
     pub fn is_forgotten(&self, attempt: Attempt) -> bool {
         attempt.start_ts < self.marks.gc_threshold
     }
 
-    #[inline]
     pub fn has_resolved(&self, attempt: Attempt) -> bool {
-        self.resolved.get(attempt).is_some_and(|at| self.is_at(attempt, Kind::Resolved, at))
+        self.pages.find(attempt, Some(Kind::Resolved)).is_some()
     }
 
     #[inline]
     pub fn has_record(&self, attempt: Attempt) -> bool {
-        self.records.get(attempt).is_some_and(|at| self.is_at(attempt, Kind::Decided, at))
+        self.pages.find(attempt, Some(Kind::Decided)).is_some()
     }
 
-    #[inline(never)]
-    fn is_at(&self, attempt: Attempt, kind: Kind, position: Position) -> bool {
-        self.pages.entry(attempt, kind, position).is_some()
+    /// Whether the attempt has been resolved here, or has a record.
+    #[inline]
+    pub fn has_ended(&self, attempt: Attempt) -> bool {
+        self.pages.find(attempt, None).is_some()
     }
 
     /// The attempt's record, and the batch that must commit before it is revealed.
     #[cold]
     pub fn record(&self, attempt: Attempt) -> Option<(Record, BatchId)> {
-        let (page, entry) = self.pages.entry(attempt, Kind::Decided, self.records.get(attempt)?)?;
-        Some((page.record(entry), page.batch))
+        let position = self.pages.find(attempt, Some(Kind::Decided))?;
+        let page = self.pages.page(position.page);
+        Some((page.record(self.pages.entry(position)), page.batch))
     }
 
     /// The commit point, once the open batch commits. The participants hear only then.
     #[inline(never)]
     pub fn decide(&mut self, attempt: Attempt, record: Record, outbox: &mut Outbox) {
-        let (batch, start) = (outbox.open_batch(), self.pages.open.lines.len());
+        assert!(!self.has_record(attempt), "{attempt:?} was decided twice");
+        let batch = outbox.open_batch();
         if !record.unresolved.is_empty() {
             // mutant: hold_resolve
             record.send_resolves(attempt, true, outbox.after(batch));
         }
-        codec::encode_into(&(attempt, Some(&record)), &mut self.pages.open.lines);
+        let start = self.begin_line(attempt);
+        record.write(&mut self.pages.open.lines);
         self.pages.open.batch = batch;
-        self.insert_record(attempt, record, start);
+        self.count_outputs(&record);
+        self.pages.insert(attempt, Some(&record), start);
     }
 
     /// Makes room for a copy of the attempt's commit. That proves that no group ever committed a refusal
@@ -321,12 +237,12 @@ impl TxnRecords {
         if self.record(attempt).is_none_or(|(record, _)| record.result.is_ok()) {
             return;
         }
-        let Position { page, place } = self.records.get(attempt).expect("it has a record");
-        self.pages.get_mut(page).expect("it has a record").entries[place].kind = Kind::Overruled;
-        self.records.forget(attempt);
+        let position = self.pages.find(attempt, Some(Kind::Decided)).expect("it has a record");
+        self.pages.entry_mut(position).kind = Kind::Overruled;
     }
 
     /// Makes sure that the attempt never prepares here again. The GC threshold may see to that by itself.
+    #[inline]
     pub fn resolve(&mut self, attempt: Attempt) {
         if !self.is_forgotten(attempt) {
             self.remember_resolved(attempt);
@@ -334,67 +250,47 @@ impl TxnRecords {
     }
 
     /// Remembers that the attempt was resolved, however old it is, unless it has a record.
-    #[inline(never)]
+    #[inline]
     pub fn remember_resolved(&mut self, attempt: Attempt) {
-        if !self.has_resolved(attempt) && !self.has_record(attempt) {
-            let start = self.pages.open.lines.len();
-            codec::encode_into(&(attempt, None::<()>), &mut self.pages.open.lines);
-            self.insert_resolved(attempt, start);
+        if !self.has_ended(attempt) {
+            let start = self.begin_line(attempt);
+            self.pages.open.lines.push(0);
+            self.pages.insert(attempt, None, start);
         }
     }
 
-    #[inline]
-    fn insert_resolved(&mut self, attempt: Attempt, start: usize) {
-        let (kind, at, unresolved) = (Kind::Resolved, Timestamp(0), SmallVec::new());
-        self.insert(Entry { attempt, kind, start: start as u32, at, keeper: None, unresolved });
+    /// A line is an attempt and an optional record, as serde writes them. Returns where it starts.
+    #[inline(always)]
+    fn begin_line(&mut self, attempt: Attempt) -> usize {
+        let (lines, name) = (&mut self.pages.open.lines, [attempt.start_ts.0, attempt.incarnation]);
+        let start = lines.len();
+        lines.extend_from_slice(name.map(u64::to_le_bytes).as_flattened());
+        start
     }
 
-    #[inline]
-    fn insert_record(&mut self, attempt: Attempt, record: Record, start: usize) {
-        let Record { result, keeper, unresolved, .. } = record;
-        let at = result.as_ref().map_or(Timestamp(0), |done| done.at);
-        if let Ok(WriteResult { outputs, .. }) = &result
+    #[inline(always)]
+    fn count_outputs(&mut self, record: &Record) {
+        if let Ok(WriteResult { outputs, .. }) = &record.result
             && !outputs.is_empty()
         {
             let bytes = outputs.size();
             self.output_bytes += bytes;
             self.pages.open.output_bytes += bytes;
         }
-        self.pages.open.unresolved_records += usize::from(!unresolved.is_empty());
-        self.insert(Entry {
-            attempt,
-            kind: Kind::Decided,
-            start: start as u32,
-            at,
-            keeper,
-            unresolved,
-        });
-    }
-
-    #[inline(always)]
-    fn insert(&mut self, entry: Entry) {
-        let (pages, Entry { attempt, kind, .. }) = (&self.pages, &entry);
-        let position = Position { page: pages.open_number, place: pages.open.entries.len() };
-        let index = if *kind == Kind::Decided { &mut self.records } else { &mut self.resolved };
-        let is_live = |attempt, position| pages.entry(attempt, *kind, position).is_some();
-        let earlier = index.insert(*attempt, position, &is_live).filter(|_| *kind == Kind::Decided);
-        assert!(earlier.is_none_or(|at| !is_live(*attempt, at)), "{attempt:?} was decided twice");
-        self.pages.open.entries.push(entry);
     }
 
     #[inline]
     pub fn acknowledge(&mut self, attempt: Attempt, participant: Slot, outbox: &mut Outbox) {
-        let Some(Position { page: number, place }) = self.records.get(attempt) else { return };
-        let Some(page) = self.pages.get_mut(number) else { return };
-        let entry = page.entries.get_mut(place).filter(|entry| entry.attempt == attempt);
-        let Some(Entry { unresolved, .. }) = entry else { return };
-        let Some(place) = unresolved.iter().position(|&it| it == participant) else { return };
-        unresolved.swap_remove(place);
+        let Some(position) = self.pages.find(attempt, Some(Kind::Decided)) else { return };
+        if !self.pages.acknowledge(position, participant) {
+            return;
+        }
         // An earlier leader has already counted those before the mark.
-        if unresolved.is_empty() && number >= self.marks.first_unresolved {
+        let page = self.pages.page_mut(position.page);
+        if page.number >= self.marks.first_unresolved {
             page.unresolved_records -= 1;
             if page.collectable {
-                self.collect(number, outbox);
+                self.collect(position.page, outbox);
             }
         }
     }
@@ -408,6 +304,7 @@ impl TxnRecords {
     }
 
     /// Keeps the read-timestamp bound above a read at `at`. Returns the batch that the read must wait for.
+    #[inline]
     pub fn cover(&mut self, at: Timestamp, tuning: &Tuning, outbox: &mut Outbox) -> BatchId {
         // Raising it early keeps a steady stream of reads from ever waiting for the log.
         if at + tuning.max_read_ts_lead / 2 > self.marks.max_read_ts {
@@ -435,101 +332,112 @@ impl TxnRecords {
     }
 
     /// Adds the open page and the marks to the batch that is about to be taken.
-    pub fn close_page(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
+    #[inline]
+    pub fn close_page(&mut self, now: Instant, outbox: &mut Outbox) {
         if !self.pages.open.lines.is_empty() {
-            let last = self.pages.open_number;
-            outbox
-                .log(Change::Create { row: &row_keys::page(last), value: &self.pages.open.lines });
-            self.awaiting_gc.push_back((now, last));
-            self.reminders.push_back((now + tuning.resend + tuning.grace, last, 1));
-            let owes = |number: &u64| {
-                self.pages.closed.get(number).is_some_and(|page| page.unresolved_records > 0)
-            };
-            self.marks.first_unresolved =
-                // mutant: first_owing
-                (self.marks.first_unresolved..last).find(owes).unwrap_or(last);
-            self.pages.close();
-            self.pages.open_number += 1;
+            let Page { number: last, ref lines, .. } = self.pages.open;
+            outbox.log(Change::Create { row: &row_keys::page(last), value: lines });
+            // mutant: first_owing
+            let owing = self.pages.walk_to(Walk::FirstUnresolved, |it| it.unresolved_records > 0);
+            self.marks.first_unresolved = owing.map_or(last, |it| self.pages.page(it).number);
+            self.pages.close(now);
         }
         if self.marks != self.logged_marks {
-            outbox.put(row_keys::MARKS, &self.marks);
+            let name = |out: &mut Vec<u8>| out.extend_from_slice(row_keys::MARKS);
+            outbox.changes.put_with(false, name, |out| self.marks.write(out));
             self.logged_marks = self.marks;
         }
     }
 
+    #[inline]
     pub fn is_idle(&self) -> bool {
-        self.pages.closed.is_empty() && self.pages.open.entries.is_empty()
+        self.pages.len() == 0
     }
 
-    /// Sends unacknowledged Resolves again, within the budget, and collects what is finished.
-    pub fn sweep(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
-        let mut sent = 0;
-        while let Some((_, number, round)) =
-            self.reminders.pop_front_if(|(due, ..)| *due <= now && sent < tuning.cleanup_budget)
-        {
-            let Some(page) =
-                self.pages.closed.get(&number).filter(|page| page.unresolved_records > 0)
+    /// Sends unacknowledged Resolves again, within the budget, and collects what is finished. Returns when
+    /// it next has anything to do that cannot wait, as far as the pages that are closed go.
+    pub fn sweep(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) -> Option<Instant> {
+        let (mut sent, interval) = (0, tuning.resend + tuning.grace);
+        let due = loop {
+            let first = self.pages.walk_to(Walk::Reminders, |page| page.unresolved_records > 0);
+            let first = first.map(|it| self.pages.page(it));
+            let first = first.map(|page| (page.closed_at + interval, page.number, 1));
+            let next =
+                first.into_iter().chain(self.reminders.front().copied()).min_by_key(|it| it.0);
+            let Some((_, number, round)) =
+                next.filter(|(due, ..)| *due <= now && sent < tuning.cleanup_budget)
             else {
-                continue;
+                break next.map(|(due, ..)| due);
             };
-            self.reminders.push_back((now + tuning.resend + tuning.grace, number, round + 1));
-            // Copies pile up behind a congested link, so they are sent with exponential backoff.
-            if !round.is_power_of_two() && !round.is_multiple_of(MAX_BACKOFF) {
-                continue;
+            match next == first {
+                true => self.pages.pass(Walk::Reminders),
+                false => drop(self.reminders.pop_front()),
             }
-            for (attempt, record) in page.unresolved() {
-                coverage::reached("a Resolve is sent again");
-                record.send_resolves(attempt, false, outbox.after(page.batch));
-                sent += record.unresolved.len();
-            }
-        }
-        self.collect_old_pages(now, tuning, outbox);
+            sent += self.remind((now + interval, number, round), outbox);
+        };
+        if self.collect_old_pages(now, tuning, outbox) { due } else { Some(now) }
     }
 
-    /// Collects some of the pages that are finished and old enough.
-    pub fn collect_old_pages(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
-        let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.gc_delay <= now;
-        for _ in 0..MIN_GC_PAGES + self.awaiting_gc.len() / GC_DIVISOR {
-            let Some((_, number)) = self.awaiting_gc.pop_front_if(is_collectable) else { break };
-            self.pages
-                .closed
-                .get_mut(&number)
-                .expect("only a collectable page is collected")
-                .collectable = true;
-            self.collect(number, outbox);
+    /// Makes this check of a page, and has the next made then. Returns how many Resolves it has sent.
+    #[cold]
+    fn remind(&mut self, (then, number, round): (Instant, u64, u32), outbox: &mut Outbox) -> usize {
+        let owes = |&place: &usize| self.pages.page(place).unresolved_records > 0;
+        let Some(place) = self.pages.place_of(number).filter(owes) else { return 0 };
+        self.reminders.push_back((then, number, round + 1));
+        // Copies pile up behind a congested link, so they are sent with exponential backoff.
+        if !round.is_power_of_two() && !round.is_multiple_of(MAX_BACKOFF) {
+            return 0;
         }
+        let send = |(attempt, record): (Attempt, Record)| {
+            coverage::reached("a Resolve is sent again");
+            record.send_resolves(attempt, false, outbox.after(self.pages.page(place).batch));
+            record.unresolved.len()
+        };
+        self.pages.unresolved(place).map(send).sum()
+    }
+
+    /// Collects some of the pages that are finished and old enough. Returns whether that was all of them.
+    pub fn collect_old_pages(
+        &mut self,
+        now: Instant,
+        tuning: &Tuning,
+        outbox: &mut Outbox,
+    ) -> bool {
+        for _ in 0..MIN_GC_PAGES + self.pages.ahead_of(Walk::Collection) / GC_DIVISOR {
+            let Some(place) = self.pages.walk_to(Walk::Collection, |_| true) else { return true };
+            let page = self.pages.page_mut(place);
+            if now < page.closed_at + tuning.gc_delay {
+                return true;
+            }
+            page.collectable = true;
+            self.pages.pass(Walk::Collection);
+            self.collect(place, outbox);
+        }
+        false
     }
 
     /// Drops a page if it is finished, and in the same batch raises the GC threshold above all of it.
-    fn collect(&mut self, number: u64, outbox: &mut Outbox) {
-        if !self
-            .pages
-            .closed
-            .get(&number)
-            // mutant: keep_record
-            .is_some_and(|page| page.collectable && page.unresolved_records == 0)
-        {
-            return;
+    #[inline(never)]
+    fn collect(&mut self, place: usize, outbox: &mut Outbox) {
+        let page = self.pages.page(place);
+        // mutant: keep_record
+        if page.collectable && page.unresolved_records == 0 {
+            let above = Timestamp(page.latest_start.0.saturating_add(1));
+            self.marks.gc_threshold = self.marks.gc_threshold.max(above);
+            outbox.delete(&row_keys::page(page.number));
+            self.remove_page(place);
         }
-        let page = self.remove_page(number);
-        for Entry { attempt, .. } in &page.entries {
-            self.marks.gc_threshold =
-                self.marks.gc_threshold.max(Timestamp(attempt.start_ts.0.saturating_add(1)));
-        }
-        outbox.log(Change::Delete { row: &row_keys::page(number) });
     }
 
-    fn remove_page(&mut self, number: u64) -> Page {
-        let page = self.pages.closed.remove(&number).unwrap_or_default();
-        for entry in &page.entries {
-            match entry.kind {
-                Kind::Decided => self.records.forget(entry.attempt),
-                Kind::Resolved => self.resolved.forget(entry.attempt),
-                Kind::Overruled => {}
-            }
-        }
-        self.output_bytes -= page.output_bytes;
-        page
+    #[inline]
+    fn remove_page(&mut self, place: usize) {
+        self.output_bytes -= self.pages.page(place).output_bytes;
+        self.pages.remove(place);
+    }
+
+    /// The places of the pages that have a commit with a participant yet to resolve.
+    fn owing_pages(&self) -> impl Iterator<Item = usize> {
+        self.pages.places().filter(|&place| self.pages.page(place).unresolved_records > 0)
     }
 }
 
@@ -545,8 +453,8 @@ impl TxnRecords {
         key_count: u64,
         ledger: &mut Outbox,
     ) {
-        let owing = self.pages.iter().filter(|(_, page)| page.unresolved_records > 0);
-        let mut records = Vec::from_iter(owing.flat_map(|(_, page)| page.unresolved()));
+        let mut records =
+            Vec::from_iter(self.owing_pages().flat_map(|it| self.pages.unresolved(it)));
         // mutant: split_parts_receipt_from_record
         records.retain(|(_, record)| record.receipt.is_none());
         records.sort_unstable_by_key(|&(attempt, _)| attempt);
@@ -572,9 +480,8 @@ impl TxnRecords {
 
     /// Has the participants of the copies that were kept under a slot from `end` on answer to `first`.
     pub fn readdress_copies(&mut self, end: Slot, first: Slot) {
-        let pages = self.pages.closed.values_mut().chain([&mut self.pages.open]);
-        let owing = pages.filter(|page| page.unresolved_records > 0);
-        for entry in owing.flat_map(|page| &mut page.entries) {
+        for position in Vec::from_iter(self.owing_pages().flat_map(|it| self.pages.positions(it))) {
+            let entry = self.pages.entry_mut(position);
             if entry.keeper >= Some(end) {
                 entry.keeper = Some(first);
             }
@@ -584,22 +491,22 @@ impl TxnRecords {
 
 // Consistency.
 impl TxnRecords {
-    /// Checks the indexes and the counts against the pages.
+    /// Checks the index and the counts against the pages.
     pub fn verify(&self) -> Consistency {
-        let (mut records, mut resolved, mut output_bytes) = (0, 0, 0);
-        for (number, page) in self.pages.iter() {
-            self.verify_page(number, page).map_err(|fault| format!("page {number}: {fault}"))?;
-            records += page.entries.iter().filter(|it| it.kind == Kind::Decided).count();
-            resolved += page.entries.iter().filter(|it| it.kind == Kind::Resolved).count();
+        let (mut entries, mut output_bytes, mut uncollectable) = (0, 0, 0);
+        for place in self.pages.places() {
+            let page = self.pages.page(place);
+            self.verify_page(place).map_err(|fault| format!("page {}: {fault}", page.number))?;
+            entries += self.pages.positions(place).count();
             output_bytes += page.output_bytes;
+            uncollectable += usize::from(!page.collectable);
         }
-        let uncollectable = self.pages.closed.values().filter(|page| !page.collectable).count();
-        verify!(records == self.records.len(), "a record is on no page");
-        verify!(resolved == self.resolved.len(), "a resolved attempt is on no page");
+        verify!(entries == self.pages.len(), "an attempt is on no page");
         verify!(output_bytes == self.output_bytes, "the records' outputs are miscounted");
-        verify!(uncollectable == self.awaiting_gc.len(), "a page will never be collected");
-        let open = &self.pages.open;
-        verify!(open.lines.is_empty() == open.entries.is_empty(), "the open page has no row");
+        verify!(
+            uncollectable <= self.pages.ahead_of(Walk::Collection) + 1,
+            "a page will never be collected"
+        );
         verify!(
             self.marks.gc_threshold >= self.logged_marks.gc_threshold,
             "the GC threshold has fallen"
@@ -607,21 +514,28 @@ impl TxnRecords {
         Ok(())
     }
 
-    fn verify_page(&self, number: u64, page: &Page) -> Consistency {
-        for (place, &Entry { attempt, kind, at, .. }) in page.entries.iter().enumerate() {
-            let is_found = match kind {
-                Kind::Decided => {
-                    self.records.get(attempt) == Some(Position { page: number, place })
-                }
-                Kind::Resolved => self.has_resolved(attempt),
-                Kind::Overruled => true,
-            };
-            verify!(is_found, "{attempt:?} cannot be found");
-            verify!(at <= self.marks.highest_commit, "{attempt:?} is above the highest commit");
+    fn verify_page(&self, place: usize) -> Consistency {
+        let (page, mut unresolved) = (self.pages.page(place), 0);
+        let is_empty = self.pages.positions(place).next().is_none();
+        verify!(page.lines.is_empty() == is_empty, "its row is not that of its entries");
+        for position in self.pages.positions(place) {
+            let entry = self.pages.entry(position);
+            let (attempt, found) =
+                (entry.attempt, self.pages.find(entry.attempt, Some(entry.kind)));
+            verify!(
+                found == Some(position) || found.is_some() && entry.kind != Kind::Decided,
+                "{attempt:?} cannot be found"
+            );
+            verify!(attempt.start_ts <= page.latest_start, "{attempt:?} would not be forgotten");
+            verify!(
+                page.commit_of(entry) <= Some(self.marks.highest_commit),
+                "{attempt:?} is above the highest commit"
+            );
+            unresolved += u32::from(!page.unresolved(entry).is_empty());
         }
         // An earlier leader had every acknowledgement for the pages before the mark.
-        let unresolved = page.entries.iter().filter(|it| !it.unresolved.is_empty()).count();
-        let unresolved_records = if number < self.marks.first_unresolved { 0 } else { unresolved };
+        let unresolved_records =
+            if page.number < self.marks.first_unresolved { 0 } else { unresolved };
         verify!(
             page.unresolved_records == unresolved_records,
             "it counts {} unresolved commits of {unresolved_records}",
@@ -632,5 +546,20 @@ impl TxnRecords {
             "it is finished and was not collected"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_marks_are_written_as_serde_writes_them() {
+        let [gc_threshold, max_read_ts, highest_commit] = [1, 2, 3].map(Timestamp);
+        let (key_count, first_unresolved, mut row) = (300, 1 << 40, Vec::new());
+        let marks =
+            Marks { gc_threshold, max_read_ts, highest_commit, key_count, first_unresolved };
+        marks.write(&mut row);
+        assert_eq!(row, codec::encode(&marks));
     }
 }

@@ -264,8 +264,9 @@ impl Leader {
         }
     }
 
-    /// Drops the loose keys that have waited too long, and asks about the other intents that have.
-    pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
+    /// Drops the loose keys that have waited too long, and asks about the other intents that have. Returns
+    /// when it may next have anything to do, unless somebody comes to wait for an intent.
+    pub(crate) fn sweep_intents(&mut self, clock: &Clock) -> Option<Instant> {
         self.gate.open_if_overdue(&self.intents, &self.tuning, clock);
         let due = self.intents.find_due(clock.now(), txn_context!(self));
         for &attempt in &due.stranded {
@@ -275,7 +276,9 @@ impl Leader {
                 self.history.stop_awaiting(attempt, |key| !tied.contains(key));
             }
         }
+        let next = due.next;
         self.intents.ask_anchors(due, clock, txn_context!(self));
+        next
     }
 }
 

@@ -29,6 +29,8 @@ pub struct Due {
     awaited: Vec<Attempt>,
     /// Those that an earlier leader logged, that writers wait for, and that it is too soon to push.
     inherited: Vec<Attempt>,
+    /// When a sweep may next find anything to do, if nobody waits for any of the intents.
+    pub next: Option<Instant>,
 }
 
 impl Intent {
@@ -90,9 +92,12 @@ impl Intents {
     /// Finds the attempts that have stood too long, whether or not anyone wants their keys.
     pub(in crate::txn) fn find_due(&mut self, now: Instant, ctx: &mut TxnContext) -> Due {
         let (mut overdue, mut awaited, mut stranded) = (Vec::new(), Vec::new(), Vec::new());
-        let mut inherited = Vec::new();
+        let (mut inherited, mut next) = (Vec::new(), None::<Instant>);
         self.is_patient = false;
         for (&attempt, intent) in &mut self.open {
+            let is_troubled = intent.pushed.is_some() || intent.commit.is_some();
+            let due = if is_troubled { now } else { intent.suspect_at };
+            next = Some(next.map_or(due, |next| next.min(due)));
             // mutant: loose_keys_dropped
             let may_drop = intent.tied.is_some() && intent.commit.is_none();
             let has_given_up = may_drop
@@ -132,7 +137,7 @@ impl Intents {
             }
         }
         stranded.sort_unstable();
-        Due { stranded, overdue, awaited, inherited }
+        Due { stranded, overdue, awaited, inherited, next }
     }
 
     /// Sends the pushes and the lookups that are due.

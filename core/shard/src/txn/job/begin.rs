@@ -35,10 +35,10 @@ impl Leader {
         let attempt = prepare.txn_meta.attempt;
         // A coordinator sends a Prepare once, so a second copy needs no answer.
         // mutant: prepare_once
-        if self.intents.contains(&attempt) || self.txn_records.has_resolved(attempt) {
+        if self.intents.contains(&attempt) || self.txn_records.has_ended(attempt) {
             return coverage::reached("a Prepare comes again, or after its Resolve");
         }
-        if self.jobs.contains(&attempt) || self.txn_records.has_record(attempt) {
+        if self.jobs.contains(&attempt) {
             return;
         }
         if self

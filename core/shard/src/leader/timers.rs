@@ -1,0 +1,135 @@
+//! What a leader does as time passes, and when it next needs to.
+//!
+//! A leader sweeps often while anything waits or is short of room. Otherwise a sweep only frees what is old,
+//! and a lightly loaded shard would have more sweeps than requests. So it is then *calm*, and sweeps only as
+//! often as it must to be on time for a resend or a push.
+
+use tallyport_model::{Clock, Instant, Threshold, coverage};
+
+use super::Leader;
+use crate::{
+    backup::restore::RestoreTarget, context::context, mvcc::cache, txn::context::txn_context,
+};
+
+/// A shard that remembers so many commits frees the old ones in this many parts, since every read on its
+/// worker waits meanwhile.
+const MANY_COMMITS: Threshold = Threshold::new(2048, 64);
+const COLLECTIONS_PER_SWEEP: u32 = 8;
+
+const NEVER: Instant = Instant(u64::MAX);
+
+impl Leader {
+    /// Does all that is due: wounds, lookups, deferred requests, expiry and the periodic sweep.
+    pub fn tick(&mut self, clock: &mut Clock) {
+        let now = clock.now();
+        self.intents.wound_younger_holders(now, txn_context!(self));
+        self.jobs.send_wait_notices(now, &self.intents, txn_context!(self));
+        self.readers.look_up_intents(&self.jobs, &mut self.intents, clock, txn_context!(self));
+        self.finish_postponed(clock);
+        self.resume_log_queue(clock);
+        self.resume_deferred(clock);
+        self.resume_awaiting_clocks(clock);
+        for request in self.polled.take_due(now) {
+            self.wake(request, clock);
+            self.wake_waiters(clock);
+        }
+        let (parked_jobs, batch_is_full) = (self.jobs.len(), self.batch_is_full());
+        // A standby's keys expire when those of the cluster that it follows do.
+        let is_busy = batch_is_full || self.restoration.is_under_way();
+        self.expirer.poll_index(parked_jobs, is_busy, &self.pins, clock, context!(self));
+        if self.restoration.deadline().is_some_and(|due| due <= now) {
+            let owned = self.owned_range();
+            let target =
+                RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full, owned };
+            self.restoration.tick(target, context!(self));
+        }
+        self.receipt_gc.tick(self.restoration.follows(), clock, &mut self.outbox);
+        self.history.tick(clock, context!(self));
+        self.tick_split(clock);
+        self.kept_commits.remind(self.range.first, now, &self.tuning, &mut self.outbox);
+        if self.next_sweep <= now {
+            self.sweep(clock);
+        }
+        if self.next_collection.take_if(|due| *due <= now).is_some() {
+            coverage::reached("a busy shard collects between two sweeps");
+            self.txn_records.collect_old_pages(now, &self.tuning, &mut self.outbox);
+            self.old_versions.forget(&mut self.cache, &self.tuning, now);
+        }
+        if self.cache.recent_commits() >= MANY_COMMITS.get() {
+            self.next_collection.get_or_insert(now + self.tuning.sweep / COLLECTIONS_PER_SWEEP);
+        }
+        self.serve_reservations(clock);
+        if self.batch_due.take_if(|due| *due <= now).is_some() {
+            self.outbox.expedite(self.outbox.open_batch());
+        }
+    }
+
+    fn sweep(&mut self, clock: &mut Clock) {
+        let now = clock.now();
+        self.next_sweep = now + self.tuning.sweep;
+        let intents = self.sweep_intents(clock);
+        self.sweep_jobs(clock);
+        self.jobs.lines.sweep(now, txn_context!(self));
+        self.readers.sweep(now, txn_context!(self));
+        self.answer_open_pins(clock);
+        self.sweep_pins(clock);
+        for request in std::mem::take(&mut self.pins.held_back) {
+            self.wake(request, clock);
+        }
+        self.delegated_sums.sweep(now, &self.tuning);
+        let records = self.txn_records.sweep(now, &self.tuning, &mut self.outbox);
+        self.old_versions.forget(&mut self.cache, &self.tuning, now);
+        self.cache.trim(cache::SWEEP_STEPS);
+        self.admit_loads(clock);
+        self.wake_waiters(clock);
+        // An intent or a page that is made later has at least this long before it needs a sweep.
+        let longest = now + self.tuning.resend.min(self.tuning.coordinator_timeout) / 2;
+        // mutant: calm_ends_when_due
+        let dues = [intents, records].into_iter().flatten();
+        self.calm_until = dues.fold(longest, Instant::min).max(self.next_sweep);
+    }
+
+    /// When [`Leader::tick`] is next needed. An idle shard needs none.
+    pub fn deadline(&self) -> Option<Instant> {
+        let mut first = self.sweep_deadline();
+        let mut note = |due: Option<Instant>| due.into_iter().for_each(|it| first = first.min(it));
+        note(self.batch_due);
+        note(self.next_collection);
+        note(self.cache.expiry_index.deadline().filter(|_| !self.restoration.is_under_way()));
+        note(self.receipt_gc.deadline());
+        note(self.history.deadline());
+        note(self.split_deadline());
+        note(self.restoration.deadline());
+        note(self.kept_commits.deadline());
+        note(self.repeated_names.deadline());
+        note(self.reservations.deadline());
+        note((self.is_room_awaited() && !self.batch_is_full()).then_some(Instant(0)));
+        note(self.log_queue.deadline());
+        note(self.turn_budget.deadline());
+        note(self.expirer.clocks.deadline(&self.outbox));
+        note(self.polled.deadline());
+        note(self.locks.next_wound_due());
+        note(self.jobs.deadline());
+        note(self.readers.deadline());
+        (first != NEVER).then_some(first)
+    }
+
+    #[inline(always)]
+    fn sweep_deadline(&self) -> Instant {
+        let is_calm = self.jobs.is_empty()
+            && self.jobs.lines.is_empty()
+            && self.readers.is_empty()
+            && self.pins.is_empty()
+            && (self.gate.is_open() || self.intents.is_empty())
+            && !self.locks.has_inflated()
+            && !self.cache.needs_sweep();
+        if !is_calm {
+            return self.next_sweep;
+        }
+        let is_idle = self.txn_records.is_idle()
+            && self.intents.is_empty()
+            && self.delegated_sums.is_empty()
+            && !self.cache.has_history();
+        if is_idle { NEVER } else { self.calm_until }
+    }
+}
