@@ -101,11 +101,12 @@ impl Changes {
         codec::put_with(&mut self.0, value);
     }
 
-    /// The same for a `Delete`.
+    /// As [`Changes::put_with`], for a value of any length. Without one, it appends a `Delete`.
     #[inline(always)]
-    pub fn delete_with(&mut self, row: impl FnOnce(&mut Vec<u8>)) {
-        self.0.push(2);
+    pub fn set_with(&mut self, is_new: bool, row: impl FnOnce(&mut Vec<u8>), value: Option<&[u8]>) {
+        self.0.push(value.map_or(2, |_| is_new.into()));
         codec::put_with(&mut self.0, row);
+        value.into_iter().for_each(|value| codec::put_bytes(value, &mut self.0));
     }
 
     /// The encoded size so far, in bytes.

@@ -39,7 +39,7 @@ use tallyport_model::{
     wall_time::{DISPUTE, MAX_AGE},
 };
 
-pub use self::record::{Origin, Writes};
+pub use self::record::{Effects, Origin, Writes};
 use self::{
     backups::Backups, epochs::Epochs, gc::Gc, leases::Leases, pages::Pages, queries::Queries,
     record::Shortcuts,

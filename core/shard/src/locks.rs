@@ -44,7 +44,7 @@ pub use self::{
     line::{Line, Occupancy},
     lock::{Delegation, Lock},
     mode::Mode,
-    requests::{add_requests, only_adds},
+    requests::{MAX_FIELD_LOCKS, add_receipt_request, add_requests, only_adds},
 };
 use self::{escrow::Escrow, light::LightHolds};
 use crate::{Tuning, ids::KeyId};
@@ -60,13 +60,14 @@ pub struct LockId {
 }
 
 impl LockId {
+    #[inline]
     pub fn whole(key: KeyId) -> LockId {
         LockId { key, field: None }
     }
 }
 
 /// One lock that a transaction needs.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct LockRequest {
     pub lock: LockId,
     pub mode: Mode,
@@ -78,6 +79,7 @@ pub struct LockRequest {
 }
 
 impl LockRequest {
+    #[inline]
     pub fn new(lock: LockId, mode: Mode) -> LockRequest {
         LockRequest { lock, mode, escrow: None, needs_exact_value: false }
     }

@@ -141,7 +141,7 @@ impl Outbox {
     /// Logs a deletion. It is inlined, for names of a fixed length.
     #[inline(always)]
     pub fn delete(&mut self, row: &[u8]) {
-        self.changes.delete_with(|out| out.extend_from_slice(row));
+        self.changes.set_with(false, |out| out.extend_from_slice(row), None);
     }
 
     pub fn put(&mut self, row: &[u8], value: &impl Serialize) {
@@ -162,11 +162,11 @@ impl Outbox {
         self.changes.push(change(&self.scratch));
     }
 
-    /// Encodes a value in a buffer that is used again.
+    /// Lets `write` make a value in a buffer that is used again.
     #[inline]
-    pub fn encode(&mut self, value: &impl Serialize) -> &[u8] {
+    pub fn encode_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
         self.scratch.clear();
-        codec::encode_into(value, &mut self.scratch);
+        write(&mut self.scratch);
         &self.scratch
     }
 

@@ -231,6 +231,22 @@ pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {
     }
 }
 
+/// Appends the [`head`] of a key of data that has this cursor.
+#[inline(always)]
+pub fn write_head(cursor: Cursor, key: &Blob, out: &mut Vec<u8>) {
+    let [a, b, c, d, high, low] = place_at(cursor, key);
+    out.extend_from_slice(&[Space::Data as u8, a, b, c, d, high, low]);
+    key.append_to(out);
+}
+
+/// Appends what the name of a [`field`]'s row adds to its key's head.
+#[inline(always)]
+pub fn write_field(place: u32, name: &Blob, out: &mut Vec<u8>) {
+    let [a, b, c, d] = place.to_be_bytes();
+    out.extend_from_slice(&[0, a, b, c, d]);
+    name.append_to(out);
+}
+
 /// The head of an ID that was [made](made_at) then.
 #[inline(never)]
 pub fn receipt(slot: Slot, id: &[u8], made_at: Option<UnixMillis>) -> RowName {
@@ -245,7 +261,12 @@ pub fn receipt(slot: Slot, id: &[u8], made_at: Option<UnixMillis>) -> RowName {
 /// A key's cursor and its length.
 #[inline]
 fn place(slot: Slot, key: &[u8]) -> [u8; 6] {
-    let [a, b, c, d] = Cursor::of(slot, key).0.to_be_bytes();
+    place_at(Cursor::of(slot, key), key)
+}
+
+#[inline(always)]
+fn place_at(cursor: Cursor, key: &[u8]) -> [u8; 6] {
+    let [a, b, c, d] = cursor.0.to_be_bytes();
     let [high, low] = (key.len() as u16).to_be_bytes();
     [a, b, c, d, high, low]
 }

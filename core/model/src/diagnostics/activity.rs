@@ -148,10 +148,22 @@ impl Frame {
         self.kind.store(kind, Relaxed);
         self.numbers.iter().zip(numbers).for_each(|(slot, number)| slot.store(number, Relaxed));
         self.text_length.store(text.len(), Relaxed);
+        if !text.is_empty() {
+            self.set_text(text);
+        }
+    }
+
+    #[inline(never)]
+    fn set_text(&self, text: &[u8]) {
         let (whole, rest) = text.as_chunks::<8>();
-        let last = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-        let words = whole.iter().map(|&bytes| u64::from_le_bytes(bytes)).chain([last]);
-        self.text.iter().zip(words).for_each(|(slot, word)| slot.store(word, Relaxed));
+        for (slot, &bytes) in self.text.iter().zip(whole) {
+            slot.store(u64::from_le_bytes(bytes), Relaxed);
+        }
+        let last = match text.last_chunk() {
+            Some(&bytes) => u64::from_le_bytes(bytes) >> 8 >> (56 - 8 * rest.len()),
+            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        self.text.get(whole.len()).into_iter().for_each(|slot| slot.store(last, Relaxed));
     }
 
     fn describe(&self) -> String {

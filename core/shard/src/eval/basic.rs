@@ -100,8 +100,9 @@ impl<'a> View<'a> {
         Ok((least..=most).contains(&self.integer(field)?.into()))
     }
 
+    /// The integer in the string or the field, which is 0 if that is missing.
     #[inline(never)]
-    fn integer(self, field: Option<Name>) -> Result<i64, Reason> {
+    pub fn integer(self, field: Option<Name>) -> Result<i64, Reason> {
         self.get(field)?.map_or(Ok(0), |text| integer(text).ok_or(Reason::NotInteger))
     }
 
@@ -113,7 +114,7 @@ impl<'a> View<'a> {
 
     /// Only a hash has fields.
     #[inline(always)]
-    fn field<'b>(self, field: Option<&'b [u8]>) -> Result<Option<Name<'b>>, Reason> {
+    pub fn field<'b>(self, field: Option<&'b [u8]>) -> Result<Option<Name<'b>>, Reason> {
         field.map(|name| self.expect_hash().map(|()| Name::of(name))).transpose()
     }
 

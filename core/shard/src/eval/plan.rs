@@ -24,7 +24,7 @@ use tallyport_model::{
 };
 
 pub use self::{
-    draft::{Draft, FlatSteps},
+    draft::{Draft, Exit, FlatSteps},
     load::Limits,
     order::{RequestIndex, RequestOutputs},
     trial::Trial,
@@ -36,7 +36,7 @@ use self::{
 use crate::{
     cost::{MAX_CHANGE_BYTES, MAX_OLD_VALUE_BYTES, MAX_OUTPUT_BYTES},
     eval::sample::Draws,
-    history::Writes,
+    history::{Effects, Writes},
     ids::{BatchId, KeyId},
     keyspace::steps::Keyspace,
     locks::{LockRequest, LockTable, add_requests},
@@ -489,6 +489,7 @@ impl Plan {
         cache: &mut Cache,
     ) -> Writes<'a> {
         evaluation.supply_old_rows(cache);
-        Writes { keys: &self.keys, overlays: &mut evaluation.overlays, requests, plan: Some(self) }
+        let effects = Effects::Overlays(&mut evaluation.overlays, Some(self));
+        Writes { keys: &self.keys, requests, effects }
     }
 }

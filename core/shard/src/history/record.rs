@@ -25,7 +25,7 @@ use crate::{
     mvcc::{
         cache::{ReceiptPlace, Stamp},
         header::Value,
-        key::Key,
+        key::{self, Key, edits::Edits},
         overlay::Overlay,
     },
     row_keys,
@@ -59,12 +59,16 @@ impl Shortcuts {
 /// What some steps have been found to do, and the locks under which they do so.
 pub struct Writes<'a> {
     pub keys: &'a [KeyId],
-    /// One for each key.
-    pub overlays: &'a mut [Overlay],
     /// In the order of the keys. Any on the receipt comes last.
     pub requests: &'a [LockRequest],
-    /// The steps' plan, unless they ran in a draft.
-    pub plan: Option<&'a Plan>,
+    pub effects: Effects<'a>,
+}
+
+pub enum Effects<'a> {
+    /// One for each lock on a key of the steps, and the flat steps in which their values lie.
+    Edits(&'a [key::edits::Edit], &'a [u8]),
+    /// One for each key, and the steps' plan unless they ran in a draft.
+    Overlays(&'a mut [Overlay], Option<&'a Plan>),
 }
 
 /// Each key, with the locks on it and on its fields.
@@ -108,10 +112,64 @@ impl History {
         clock: &Clock,
         ctx: &mut Context,
     ) {
+        let Writes { keys, requests, effects } = writes;
+        let (edits, steps) = match effects {
+            Effects::Edits(edits, steps) => (edits, steps),
+            Effects::Overlays(overlays, plan) => {
+                return self.apply_overlays(
+                    origin,
+                    (keys, requests, overlays),
+                    plan,
+                    stamp,
+                    clock,
+                    ctx,
+                );
+            }
+        };
+        let all = Edits { requests: &requests[..edits.len()], edits, steps };
+        // mutant: edits_are_recorded
         if self.is_recorded(stamp.at) {
-            self.record_writes(origin, &writes, stamp.at, clock, ctx);
+            self.record_edits(origin, all, stamp.at, clock, ctx);
         }
-        let Writes { keys, overlays, requests, plan } = writes;
+        for (id, edits) in all.by_key() {
+            ctx.cache.commit_edits(id, edits, stamp, ctx.outbox);
+        }
+    }
+
+    #[inline(never)]
+    fn record_edits(
+        &mut self,
+        origin: Origin,
+        all: Edits,
+        at: Timestamp,
+        clock: &Clock,
+        ctx: &mut Context,
+    ) {
+        let mut record = Recording::new(ctx);
+        for (id, edits) in all.by_key() {
+            let overlay = edits.to_overlay(&ctx.cache[id]);
+            self.record_key(&mut record, (id, edits.requests, &overlay), at, clock, ctx);
+        }
+        self.finish_record(record, origin, at, clock, ctx);
+    }
+
+    #[inline(never)]
+    fn apply_overlays(
+        &mut self,
+        origin: Origin,
+        (keys, requests, overlays): (&[KeyId], &[LockRequest], &mut [Overlay]),
+        plan: Option<&Plan>,
+        stamp: Stamp,
+        clock: &Clock,
+        ctx: &mut Context,
+    ) {
+        if self.is_recorded(stamp.at) {
+            let mut record = Recording::new(ctx);
+            for ((id, requests), overlay) in with_locks(keys, requests).zip(&*overlays) {
+                self.record_key(&mut record, (id, requests, overlay), stamp.at, clock, ctx);
+            }
+            self.finish_record(record, origin, stamp.at, clock, ctx);
+        }
         let times = plan.filter(|plan| plan.has_script_ops()).map(Plan::times);
         for ((id, requests), overlay) in with_locks(keys, requests).zip(overlays) {
             if overlay.written {
@@ -127,7 +185,7 @@ impl History {
     #[inline]
     pub fn store_receipt(
         &mut self,
-        Origin { attempt, prepared_at, .. }: Origin,
+        origin: Origin,
         place: ReceiptPlace,
         receipt: &Receipt,
         stamp: Stamp,
@@ -135,18 +193,30 @@ impl History {
         ctx: &mut Context,
     ) {
         if self.is_recorded(stamp.at) {
-            // mutant: fence_is_covered
-            if !matches!(receipt.outcome, Outcome::Committed { .. }) {
-                // This is no commit, so nothing else keeps a successor's clock above its record.
-                ctx.txn_records.cover(stamp.at, ctx.tuning, ctx.outbox);
-            }
-            let receipt = Some((ctx.cache.id_at(&place).into(), receipt.clone()));
-            let position = Position::of(attempt, stamp.at);
-            let time = self.date(stamp.at, prepared_at, clock, ctx.outbox);
-            let part = Transaction { position, time, receipt, keys: Vec::new() };
-            self.pages.add_record(part, Vec::new(), Vec::new(), prepared_at.is_none(), clock);
+            self.record_receipt(origin, (&place, receipt), stamp, clock, ctx);
         }
         ctx.cache.store_receipt(place, receipt, stamp, ctx.outbox);
+    }
+
+    #[inline(never)]
+    fn record_receipt(
+        &mut self,
+        Origin { attempt, prepared_at, .. }: Origin,
+        (place, receipt): (&ReceiptPlace, &Receipt),
+        stamp: Stamp,
+        clock: &Clock,
+        ctx: &mut Context,
+    ) {
+        // mutant: fence_is_covered
+        if !matches!(receipt.outcome, Outcome::Committed { .. }) {
+            // This is no commit, so nothing else keeps a successor's clock above its record.
+            ctx.txn_records.cover(stamp.at, ctx.tuning, ctx.outbox);
+        }
+        let receipt = Some((ctx.cache.id_at(place).into(), receipt.clone()));
+        let position = Position::of(attempt, stamp.at);
+        let time = self.date(stamp.at, prepared_at, clock, ctx.outbox);
+        let part = Transaction { position, time, receipt, keys: Vec::new() };
+        self.pages.add_record(part, Vec::new(), Vec::new(), prepared_at.is_none(), clock);
     }
 
     /// Takes note of a new intent whose writes would leave no room in their log entry for a record.
@@ -179,35 +249,41 @@ impl History {
         self.is_recording() && at > self.settings.kept_after
     }
 
-    #[inline(never)]
-    fn record_writes(
+    fn record_key(
         &mut self,
-        Origin { attempt, peers, prepared_at }: Origin,
-        writes: &Writes,
+        Recording { allowance, keys, emptied }: &mut Recording,
+        (id, requests, overlay): (KeyId, &[LockRequest], &Overlay),
         at: Timestamp,
         clock: &Clock,
         ctx: &mut Context,
     ) {
-        // Deleting is how a full disk is cured, so it must not copy what it deletes.
-        let mut allowance = if ctx.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
-        let (mut keys, mut emptied) = (Vec::new(), Vec::new());
-        let all = with_locks(writes.keys, writes.requests).zip(&*writes.overlays);
-        for ((id, requests), overlay) in all.filter(|(_, overlay)| overlay.written) {
-            let key = &ctx.cache[id];
-            let is_counter = |field: Option<&Blob>| only_adds(requests, field);
-            let mut changes = key_changes(key, overlay, at, is_counter, &mut allowance);
-            self.shortcuts.shorten(&mut changes, key, at);
-            if overlay.replaces_value && key.value.fields() > 0 && !overlay.deletes_all_fields {
-                emptied.push(keys.len() as u32);
-            }
-            keys.push(changes);
-            for at in unchained_versions(key, overlay, at) {
-                if at > self.settings.kept_after {
-                    let (head, bucket) = (key.row(), TimeBucket::of(at));
-                    self.pages.add_index_row(&head, bucket, clock, ctx.outbox);
-                }
+        if !overlay.written {
+            return;
+        }
+        let key = &ctx.cache[id];
+        let is_counter = |field: Option<&Blob>| only_adds(requests, field);
+        let mut changes = key_changes(key, overlay, at, is_counter, allowance);
+        self.shortcuts.shorten(&mut changes, key, at);
+        if overlay.replaces_value && key.value.fields() > 0 && !overlay.deletes_all_fields {
+            emptied.push(keys.len() as u32);
+        }
+        keys.push(changes);
+        for at in unchained_versions(key, overlay, at) {
+            if at > self.settings.kept_after {
+                let (head, bucket) = (key.row(), TimeBucket::of(at));
+                self.pages.add_index_row(&head, bucket, clock, ctx.outbox);
             }
         }
+    }
+
+    fn finish_record(
+        &mut self,
+        Recording { keys, emptied, .. }: Recording,
+        Origin { attempt, peers, prepared_at }: Origin,
+        at: Timestamp,
+        clock: &Clock,
+        ctx: &mut Context,
+    ) {
         // An anchor that wrote nothing must still say where the rest of its transaction is.
         if !keys.is_empty() || !peers.is_empty() {
             let position = Position::of(attempt, at);
@@ -215,6 +291,22 @@ impl History {
             let part = Transaction { position, time, receipt: None, keys };
             self.pages.add_record(part, peers.to_vec(), emptied, prepared_at.is_none(), clock);
         }
+    }
+}
+
+/// A commit's record so far.
+struct Recording {
+    /// How many more bytes of old values it may keep.
+    allowance: usize,
+    keys: Vec<KeyChanges>,
+    emptied: Vec<u32>,
+}
+
+impl Recording {
+    fn new(ctx: &Context) -> Recording {
+        // Deleting is how a full disk is cured, so it must not copy what it deletes.
+        let allowance = if ctx.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
+        Recording { allowance, keys: Vec::new(), emptied: Vec::new() }
     }
 }
 

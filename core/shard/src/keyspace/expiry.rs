@@ -34,7 +34,7 @@ use crate::{
     backup::pin::{MAX_HOLD_BACK, Pins},
     context::Context,
     eval::plan::Plan,
-    history::{History, Origin, Writes},
+    history::{Effects, History, Origin, Writes},
     locks::{LockId, LockTable, Mode},
     mvcc::{
         cache::{Cache, Stamp},
@@ -125,7 +125,9 @@ pub fn finish_expiry(
     clock: &mut Clock,
     ctx: &mut Context,
 ) {
-    let plan = writes.plan.expect("an expiry is a job");
+    let Effects::Overlays(_, Some(plan)) = writes.effects else {
+        unreachable!("an expiry is a job")
+    };
     if plan.keys().all(|id| ctx.cache[id].meta.is_overdue(clock)) {
         coverage::reached("a key expires");
         let stamp = Stamp::issue(clock, ctx.outbox);

@@ -8,7 +8,8 @@ use tallyport_model::{Clock, Instant, Threshold, coverage};
 
 use super::Leader;
 use crate::{
-    backup::restore::RestoreTarget, context::context, mvcc::cache, txn::context::txn_context,
+    Tuning, backup::restore::RestoreTarget, context::context, mvcc::cache,
+    txn::context::txn_context,
 };
 
 /// A shard that remembers so many commits frees the old ones in this many parts, since every read on its
@@ -82,8 +83,10 @@ impl Leader {
         self.cache.trim(cache::SWEEP_STEPS);
         self.admit_loads(clock);
         self.wake_waiters(clock);
-        // An intent or a page that is made later has at least this long before it needs a sweep.
-        let longest = now + self.tuning.resend.min(self.tuning.coordinator_timeout) / 2;
+        // An intent or a page that is made later has longer than this before it needs a sweep, and
+        // nothing old is kept much beyond its time.
+        let Tuning { resend, coordinator_timeout, gc_delay, undo_log, .. } = self.tuning;
+        let longest = now + (resend.min(coordinator_timeout) / 2).min(gc_delay.min(undo_log) / 8);
         // mutant: calm_ends_when_due
         let dues = [intents, records].into_iter().flatten();
         self.calm_until = dues.fold(longest, Instant::min).max(self.next_sweep);

@@ -16,7 +16,7 @@ const MIN: i128 = i64::MIN as i128;
 const MAX: i128 = i64::MAX as i128;
 
 /// One attempt's steps on one counter.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Escrow {
     amount: i128,
     /// The least and the most that the counter may hold just before these steps.
@@ -121,38 +121,40 @@ pub enum Verdict {
 }
 
 impl Escrow {
-    /// None unless all of the steps are operations on a counter.
-    #[inline]
-    pub fn of<'a>(steps: impl Iterator<Item = impl Access<'a>>) -> Option<Escrow> {
-        let mut escrow = Escrow {
-            amount: 0,
-            least: MIN,
-            most: MAX,
-            too_low: None,
-            too_high: None,
-            returns_value: false,
+    /// That of no steps.
+    pub const EMPTY: Escrow = Escrow {
+        amount: 0,
+        least: MIN,
+        most: MAX,
+        too_low: None,
+        too_high: None,
+        returns_value: false,
+    };
+
+    /// Takes in the next step, unless that is no operation on a counter.
+    #[inline(always)]
+    pub fn include<'a>(&mut self, step: impl Access<'a>) -> Option<()> {
+        let op = step.on_counter()?;
+        self.returns_value |= step.answered() && !matches!(op, OpRef::Guard { .. });
+        let ((least, most), reason) = match op {
+            OpRef::Get { .. } => return Some(()),
+            OpRef::Add { amount, .. } => {
+                self.amount += i128::from(amount);
+                ((MIN, MAX), Reason::Overflow)
+            }
+            OpRef::Guard { test, .. } => (bounds_of(test)?, Reason::Guard),
+            _ => return None,
         };
-        for step in steps {
-            let op = step.on_counter()?;
-            escrow.returns_value |= step.answered() && !matches!(op, OpRef::Guard { .. });
-            let ((least, most), reason) = match op {
-                OpRef::Get { .. } => continue,
-                OpRef::Add { amount, .. } => {
-                    escrow.amount += i128::from(amount);
-                    ((MIN, MAX), Reason::Overflow)
-                }
-                OpRef::Guard { test, .. } => (bounds_of(test)?, Reason::Guard),
-                _ => return None,
-            };
-            let fault = Some(StepError { reason, position: step.position() });
-            if least - escrow.amount > escrow.least {
-                (escrow.least, escrow.too_low) = (least - escrow.amount, fault);
-            }
-            if most - escrow.amount < escrow.most {
-                (escrow.most, escrow.too_high) = (most - escrow.amount, fault);
-            }
+        // None of these can overflow, since a request has far fewer than 2^62 steps.
+        let [least, most] = [least, most].map(|bound| bound.wrapping_sub(self.amount));
+        let fault = Some(StepError { reason, position: step.position() });
+        if least > self.least {
+            (self.least, self.too_low) = (least, fault);
         }
-        Some(escrow)
+        if most < self.most {
+            (self.most, self.too_high) = (most, fault);
+        }
+        Some(())
     }
 
     /// All that the steps add. If they can succeed at all, this is exact modulo 2^64.
@@ -195,7 +197,9 @@ mod tests {
             position,
             answered: false,
         };
-        Escrow::of(ops.iter().zip(1..).map(step).collect::<Vec<_>>().iter()).unwrap()
+        let mut escrow = Escrow::EMPTY;
+        ops.iter().zip(1..).for_each(|it| escrow.include(&step(it)).unwrap());
+        escrow
     }
 
     fn pool_of(pending: &[Escrow]) -> Pool {

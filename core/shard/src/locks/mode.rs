@@ -31,39 +31,47 @@ impl Mode {
     ];
 
     /// The mode for steps that need the exact value.
+    #[inline]
     pub fn unshared(writes: bool) -> Mode {
         if writes { Mode::Exclusive } else { Mode::Read }
     }
 
     /// The mode for steps that only add to a counter or keep it within bounds.
+    #[inline]
     pub fn on_counter(writes: bool) -> Mode {
         if writes { Mode::Add } else { Mode::Bound }
     }
 
     /// The mode on a hash for steps that name some of its fields.
+    #[inline]
     pub fn on_hash(writes: bool) -> Mode {
         if writes { Mode::WriteField } else { Mode::ReadField }
     }
 
+    #[inline]
     pub fn writes(self) -> bool {
         matches!(self, Mode::WriteField | Mode::Add | Mode::Delegated | Mode::Exclusive)
     }
 
     /// Whether the two cannot be held together, unless both belong to one delegation.
+    #[inline]
     pub fn conflicts_with(self, other: Mode) -> bool {
         self.interferes_with(other) && !(self.is_on_counter() && other.is_on_counter())
     }
 
     /// Whether one of the two changes what the other depends on. Two modes on a counter may do so
     /// and still be held together, if escrow allows it.
+    #[inline]
     pub fn interferes_with(self, other: Mode) -> bool {
         (self.writes() || other.writes()) && !(self.is_on_hash() && other.is_on_hash())
     }
 
-    fn is_on_counter(self) -> bool {
+    #[inline]
+    pub fn is_on_counter(self) -> bool {
         matches!(self, Mode::Bound | Mode::Add)
     }
 
+    #[inline]
     pub fn is_on_hash(self) -> bool {
         matches!(self, Mode::ReadField | Mode::WriteField)
     }

@@ -9,7 +9,7 @@ use super::{LockId, LockRequest, Mode, escrow::Escrow};
 use crate::ids::KeyId;
 
 /// A request that names more fields of one hash than this locks the whole hash.
-const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 4);
+pub const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 4);
 
 /// What the locks must know of a step. The methods are those of [`StepRef`].
 pub trait Access<'a>: Copy {
@@ -117,15 +117,39 @@ pub fn add_requests<'a, S: Access<'a>>(
         }
         for steps in by_field {
             let lock = LockId { key, field: steps[0].1.field().map(Blob::new) };
-            let escrow = Escrow::of(steps.iter().map(|&(_, step)| step));
-            let commutes = steps.iter().all(|(_, step)| step.commutes());
-            let mode = if commutes { Mode::on_counter } else { Mode::unshared };
-            requests.push(LockRequest { escrow, ..LockRequest::new(lock, mode(writes(steps))) });
+            let mut request = LockRequest::for_no_steps(lock);
+            steps.iter().for_each(|&(_, step)| request.include(step));
+            requests.push(request);
         }
     }
     if let Some(key) = receipt {
-        // mutant: receipt_claimed
-        requests.push(whole(key, Mode::Exclusive));
+        add_receipt_request(key, requests);
+    }
+}
+
+/// The lock on an ID comes after all others.
+#[cold]
+pub fn add_receipt_request(key: KeyId, requests: &mut Vec<LockRequest>) {
+    // mutant: receipt_claimed
+    requests.push(LockRequest::new(LockId::whole(key), Mode::Exclusive));
+}
+
+impl LockRequest {
+    /// The weakest request for a string or a field, which each step on that then strengthens.
+    #[inline(always)]
+    pub fn for_no_steps(lock: LockId) -> LockRequest {
+        LockRequest { escrow: Some(Escrow::EMPTY), ..LockRequest::new(lock, Mode::Bound) }
+    }
+
+    /// Takes in the next step on its string or its field.
+    #[inline(always)]
+    pub fn include<'a>(&mut self, step: impl Access<'a>) {
+        let writes = self.mode.writes() || step.writes();
+        let commutes = self.mode.is_on_counter() && step.commutes();
+        self.mode = if commutes { Mode::on_counter(writes) } else { Mode::unshared(writes) };
+        if self.escrow.as_mut().and_then(|escrow| escrow.include(step)).is_none() {
+            self.escrow = None;
+        }
     }
 }
 

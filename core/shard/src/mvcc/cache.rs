@@ -3,6 +3,7 @@
 //! This is a write-back cache with CLOCK eviction. A key stays until the engine has its last write,
 //! so a load never returns anything stale. A request pins its keys for as long as it needs them.
 
+mod commit;
 mod index;
 mod keys;
 mod new_receipts;
@@ -15,7 +16,7 @@ use std::{collections::VecDeque, ops, time::Duration};
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, Clock, HashMap, Instant, Slot, SlotRange, Threshold, Timestamp,
+    Blob, Clock, HashMap, Instant, Slot, SlotRange, Timestamp,
     codec::{self, Malformed},
     coverage,
     protocol::{Attempt, RequestId},
@@ -35,7 +36,7 @@ use crate::{
     Effect, Engine, Tuning,
     cost::Cost,
     ids::{BatchId, CacheLoad, KeyId, LoadFor, LoadId},
-    locks::{LockId, LockRequest, only_adds},
+    locks::LockId,
     mvcc::{
         census::{Census, ReadPoint},
         expiry_index::ExpiryIndex,
@@ -58,9 +59,6 @@ const MAX_REPEATED_NAME_BYTES: usize = 8 << 20;
 /// A hash sheds this much more than the cache is over its budget, and no more than that at once.
 const SHED_SLACK: usize = 1 << 20;
 const MAX_SHED_BYTES: usize = 32 << 20;
-
-/// Commits that have written this much are forgotten apart from the next.
-const MAX_GROUP_BYTES: Threshold = Threshold::new(4 << 10, 1);
 
 /// Something that waits for a load.
 #[derive(Debug, Clone, Copy)]
@@ -219,13 +217,15 @@ impl Cache {
         range: SlotRange,
         engine: &mut Engine,
     ) -> Option<KeyId> {
-        match self.data.find(NameHash::of(name), |id| *self[id].name == *name) {
-            Some(id) if self[id].has(&Part::Head) && range.contains(self[id].slot) => {
-                self[id].recently_used = true;
-                Some(id)
-            }
-            _ => self.find_and_load(name, range, engine),
+        if let Some(id) = self.data.find(NameHash::of(name), |id| self[id].name.is(name))
+            && let key = &mut self[id]
+            && key.has(&Part::Head)
+            && range.contains(key.slot)
+        {
+            key.recently_used = true;
+            return Some(id);
         }
+        self.find_and_load(name, range, engine)
     }
 
     #[cold]
@@ -296,6 +296,7 @@ impl Cache {
         }
     }
 
+    #[inline]
     pub fn pin(&mut self, id: KeyId) {
         self[id].pins += 1;
     }
@@ -439,50 +440,6 @@ impl Cache {
         self.change(id, |key| key.load_field(field, Some(value)));
     }
 
-    /// See [`Key::commit`]. `requests` are the locks under which this key was written.
-    #[inline(never)]
-    pub fn commit(
-        &mut self,
-        id: KeyId,
-        overlay: &mut Overlay,
-        stamp: Stamp,
-        requests: &[LockRequest],
-        outbox: &mut Outbox,
-    ) {
-        self.keep_count(id, overlay, outbox.open_batch());
-        let (key, remembered) = (&mut self.keys[id.0 as usize], self.undo_log.len());
-        let is_counted =
-            key.space == Space::Data && self.census.note_commit(id, key, &overlay.value, stamp.at);
-
-        // mutant: read_below_unlogged/3
-        key.certain_after = key.certain_after.max(stamp.certain_after);
-        self.key_bytes -= key.bytes();
-        if overlay.deletes_all_fields {
-            self.discarded.extend(key.fields.discard());
-        }
-        let logged = outbox.size();
-        key.commit(
-            overlay,
-            stamp.at,
-            |field| only_adds(requests, field),
-            &mut Undoing(&mut self.undo_log, id),
-            outbox,
-        );
-        self.key_bytes += key.bytes();
-        let written = outbox.size() - logged;
-        self.committed_bytes += written;
-        self.latest_entries = self.undo_log.len() - remembered;
-        let (made, entries, counted) = (stamp.now, self.latest_entries, is_counted.into());
-        match self.commits.back_mut() {
-            Some(last) if last.made == made && last.written < MAX_GROUP_BYTES.get() => {
-                last.entries += entries;
-                last.counted += counted;
-                last.written += written;
-            }
-            _ => self.commits.push_back(Commits { made, entries, counted, written }),
-        }
-    }
-
     /// Notes the time that the latest commit, which was to this key at `at`, was told.
     pub fn note_told(&mut self, id: KeyId, at: Timestamp, time: Timestamp) {
         let told = Undo::Told { time, entries: self.latest_entries };
@@ -526,26 +483,6 @@ impl Cache {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.key_bytes + self.new_receipts.bytes + self.undo_log.bytes + self.census.bytes()
-    }
-
-    fn keep_count(&mut self, id: KeyId, overlay: &Overlay, batch: BatchId) {
-        let key = &self.keys[id.0 as usize];
-        if let Some(at) = overlay.meta.expires.filter(|_| overlay.meta != key.meta) {
-            self.expiry_index.add(at.get(), batch);
-        }
-        match (key.space, &key.value, &overlay.value) {
-            (Space::Receipts, ..) | (_, Value::Missing, Value::Missing) => {}
-            (_, Value::Missing, _) => {
-                self.key_count += 1;
-                self.tally.iter_mut().for_each(|tally| tally.note(key.slot, 1));
-                self.created.push_back((batch, id));
-            }
-            (_, _, Value::Missing) => {
-                self.key_count = self.key_count.saturating_sub(1);
-                self.tally.iter_mut().for_each(|tally| tally.note(key.slot, -1));
-            }
-            _ => {}
-        }
     }
 
     /// The keys that the engine may not have heard of.

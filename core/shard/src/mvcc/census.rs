@@ -108,16 +108,20 @@ impl Census {
         Ok(())
     }
 
-    /// Takes a commit that is about to give a key this value. Returns whether it has made an entry.
+    /// Takes a commit to a key that had this [`size`] and this time. Returns whether it has made an entry.
     #[inline]
-    pub fn note_commit(&mut self, id: KeyId, key: &Key, new: &Value, at: Timestamp) -> bool {
-        let (growth, was_expiring) =
-            (size(new) - size(&key.value), key.meta.expires.map(i64::from));
+    pub fn note_commit(
+        &mut self,
+        (id, key): (KeyId, &Key),
+        (old_size, was_expiring): (i64, Option<UnixMillis>),
+        at: Timestamp,
+    ) -> bool {
+        let growth = size(&key.value) - old_size;
         if growth == 0 && was_expiring.is_none() {
             return false;
         }
         self.highest = self.highest.max(at);
-        let (highest, creates) = (self.highest, key.value == Value::Missing);
+        let (highest, creates) = (self.highest, old_size == 0);
         self.entries.push_back(Entry { key: id, at, highest, growth, creates, was_expiring });
         true
     }
@@ -161,6 +165,7 @@ impl Census {
         }
     }
 
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.entries.len() * size_of::<Entry>() + self.expiries.len() * size_of::<(KeyId, Expiry)>()
     }
@@ -243,6 +248,7 @@ pub struct Unseen {
 }
 
 /// It is zero just if the key is missing.
+#[inline]
 pub fn size(value: &Value) -> i64 {
     (value.fields() as i64).max((!matches!(value, Value::Missing)).into())
 }

@@ -239,6 +239,40 @@ impl Fields {
         self.set_in_tree(key, value, written_in);
     }
 
+    /// As [`Fields::set`], for a field of a hash that is in memory. Returns the value that it had.
+    #[inline]
+    pub fn replace(
+        &mut self,
+        name: Name,
+        value: Option<&[u8]>,
+        written_in: BatchId,
+    ) -> Option<Blob> {
+        if let Fields::Packed(packed) = self
+            && let pairs = packed.pairs()
+            && value.is_none_or(|it| {
+                is_small(pairs.count + 1, pairs.size() + name.bytes.len() + it.len())
+            })
+        {
+            return packed.replace(name, value, Blob::new);
+        }
+        self.replace_in_tree(name, value, written_in)
+    }
+
+    #[inline(never)]
+    fn replace_in_tree(
+        &mut self,
+        name: Name,
+        value: Option<&[u8]>,
+        written_in: BatchId,
+    ) -> Option<Blob> {
+        let key = FieldKey::new(name.place, name.bytes.into());
+        let was = self.known_row(&key).expect("a field is loaded before it is written");
+        if was.is_some() || value.is_some() {
+            self.set_in_tree(&key, value.map(Blob::new).as_ref(), written_in);
+        }
+        was
+    }
+
     #[inline(never)]
     fn set_in_tree(&mut self, key: &FieldKey, value: Option<&Blob>, written_in: BatchId) {
         match self {

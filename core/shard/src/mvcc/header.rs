@@ -38,6 +38,7 @@ pub enum Value {
 
 impl Value {
     /// The string, if it is one and is in memory.
+    #[inline]
     pub fn text(&self) -> Option<&Blob> {
         if let Value::String(text) = self { Some(text) } else { None }
     }
@@ -86,6 +87,7 @@ impl Value {
     }
 
     /// This hash, or this absence of one, after a change to one field.
+    #[inline]
     pub fn grown(&self, growth: Growth) -> Value {
         let bytes = if let Value::Hash { bytes, .. } = *self { bytes } else { 0 };
         match (self.fields() as u64).strict_add_signed(growth.fields()) {
@@ -148,24 +150,37 @@ pub fn log(
     (version, value, meta): (Timestamp, &Value, KeyMeta),
     outbox: &mut Outbox,
 ) {
-    let write = |out: &mut Vec<u8>| {
-        // The commonest head is written without serde, to the same bytes.
-        if let Value::String(text) = value {
-            let mut start = [1; 9];
-            start[..8].copy_from_slice(&version.0.to_le_bytes());
-            out.extend_from_slice(&start);
-            codec::put_bytes(text, out);
-        } else {
-            codec::encode_into(&(version, value), out);
-        }
-        if meta != KeyMeta::default() {
-            codec::encode_into(&meta, out);
-        }
-    };
+    let write = |out: &mut Vec<u8>| write((version, value, meta), out);
     outbox.log_with(write, |value| match is_new {
         true => Change::Create { row, value },
         false => Change::Put { row, value },
     });
+}
+
+/// Appends a head. The commonest are written without serde, to the same bytes.
+#[inline(always)]
+pub fn write((version, value, meta): (Timestamp, &Value, KeyMeta), out: &mut Vec<u8>) {
+    #[inline(never)]
+    fn write_any(part: &impl Serialize, out: &mut Vec<u8>) {
+        codec::encode_into(part, out);
+    }
+    out.extend_from_slice(&version.0.to_le_bytes());
+    match *value {
+        Value::String(ref text) => {
+            out.push(1);
+            codec::put_number(text.len() as u64, out);
+            text.append_to(out);
+        }
+        Value::Hash { fields, bytes } => {
+            out.push(2);
+            codec::put_number(fields, out);
+            codec::put_number(bytes, out);
+        }
+        _ => write_any(value, out),
+    }
+    if meta != KeyMeta::default() {
+        write_any(&meta, out);
+    }
 }
 
 pub fn decode(mut row: &[u8]) -> Result<(Timestamp, Value, KeyMeta), Malformed> {

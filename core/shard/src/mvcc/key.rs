@@ -1,8 +1,9 @@
 //! One key in memory: its newest value, and how a commit changes it.
 
+pub mod edits;
 pub mod versions;
 
-use tallyport_model::{Blob, Slot, Threshold, Timestamp, integer, rows::Change};
+use tallyport_model::{Blob, Slot, Threshold, Timestamp, integer, key_scan::Cursor, rows::Change};
 
 use crate::{
     ids::BatchId,
@@ -47,6 +48,8 @@ pub struct Key {
     pub name: Blob,
     pub space: Space,
     pub slot: Slot,
+    /// The low half of its [`Cursor`], whose high half is its slot.
+    spot: u16,
     loaded: bool,
     pub value: Value,
     pub meta: KeyMeta,
@@ -70,8 +73,10 @@ pub struct Key {
 
 impl Key {
     pub fn new(space: Space, name: Blob) -> Key {
+        let slot = Slot::of(&name);
         Key {
-            slot: Slot::of(&name),
+            slot,
+            spot: Cursor::of(slot, &name).0 as u16,
             name,
             space,
             loaded: false,
@@ -98,11 +103,13 @@ impl Key {
     #[inline]
     pub fn bytes(&self) -> usize {
         let index_entry = 2 * size_of::<Blob>();
-        size_of::<Key>()
-            + index_entry
-            + self.name.heap_bytes()
-            + self.value.text().map_or(0, Blob::heap_bytes)
-            + self.fields.heap_bytes()
+        size_of::<Key>() + index_entry + self.name.heap_bytes() + self.content_bytes()
+    }
+
+    /// The part of its [bytes](Key::bytes) that a commit can change.
+    #[inline(always)]
+    pub fn content_bytes(&self) -> usize {
+        self.value.text().map_or(0, Blob::heap_bytes) + self.fields.heap_bytes()
     }
 
     #[inline(always)]
@@ -167,9 +174,42 @@ impl Key {
         }
     }
 
+    #[inline(always)]
+    fn write_row(&self, out: &mut Vec<u8>) {
+        let cursor = Cursor(u32::from(self.slot.0) << 16 | u32::from(self.spot));
+        row_keys::write_head(cursor, &self.name, out);
+    }
+
+    /// Logs the new value of the field that has this place and name, and that may have existed.
+    #[inline(never)]
+    fn log_field(
+        &self,
+        (place, name): (u32, &Blob),
+        (existed, value): (bool, Option<&[u8]>),
+        outbox: &mut Outbox,
+    ) {
+        let row = |out: &mut Vec<u8>| {
+            self.write_row(out);
+            row_keys::write_field(place, name, out);
+        };
+        outbox.changes.set_with(!existed, row, value);
+    }
+
     /// Logs the head, and then the row of a long string if that has changed.
-    #[inline]
-    fn log_value(&self, was: &Value, head: &[u8], outbox: &mut Outbox) {
+    #[inline(never)]
+    fn log_value(&self, was: &Value, outbox: &mut Outbox) {
+        let is_short = |value: &Value| !value.is_long_text(Space::Data);
+        let is_missing = matches!(self.value, Value::Missing);
+        if self.space != Space::Data || is_missing || !is_short(&self.value) || !is_short(was) {
+            return self.log_any_value(was, outbox);
+        }
+        let head = |out: &mut Vec<u8>| header::write((self.version, &self.value, self.meta), out);
+        outbox.changes.put_with(matches!(was, Value::Missing), |out| self.write_row(out), head);
+    }
+
+    #[inline(never)]
+    fn log_any_value(&self, was: &Value, outbox: &mut Outbox) {
+        let head = &self.row();
         match &*self.value.in_head(self.space) {
             Value::Missing => outbox.log(Change::Delete { row: head }),
             value => {

@@ -81,7 +81,7 @@ impl UndoLog {
     }
 
     /// Adds an entry to a key's chain, and raises the key's version to `at`.
-    #[inline]
+    #[inline(always)]
     pub fn remember(
         &mut self,
         (key, chain, version): (KeyId, &mut Chain, &mut Timestamp),
@@ -125,11 +125,11 @@ impl UndoLog {
     /// Drops the oldest entries of all.
     #[inline]
     pub fn forget(&mut self, count: usize) {
-        for _ in 0..count {
-            let record = self.entries.pop_front().expect("so many have been remembered");
+        for record in self.entries.range(..count) {
             self.bytes -= record.bytes();
             self.highest_forgotten = self.highest_forgotten.max(record.at);
         }
+        self.entries.drain(..count);
         self.forgotten += count as u64;
         // A burst of writes must not leave its room taken for ever.
         if self.entries.len() < self.entries.capacity() / 8 {

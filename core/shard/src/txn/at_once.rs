@@ -6,12 +6,12 @@
 //! end in the same [code](super::commit).
 
 use tallyport_model::{
-    Address, Blob, Clock, Instant, Slot,
+    Address, Clock, Instant, Slot,
     activity::{self, Action, RequestName, Scope},
     cpu_cost::CpuCost,
     protocol::{Attempt, Refusal, TxnMeta},
     records::{Decide, Prepare},
-    step::{Lifetimes, StepsRef},
+    step::{Lifetimes, StepsRef, Traits},
 };
 
 use super::{
@@ -21,11 +21,10 @@ use super::{
 };
 use crate::{
     Engine, Leader,
-    eval::plan::Draft,
-    history::Writes,
+    eval::plan::{Draft, Exit},
     ids::{BatchId, KeyId},
     keyspace::clocks::{self, Arrival},
-    locks::{LockWaiter, Owner},
+    locks::{LockWaiter, Owner, add_receipt_request},
     mvcc::cache::{ReceiptPlace, UnusedId},
     row_keys,
 };
@@ -58,7 +57,7 @@ impl Leader {
             return Some(());
         }
         self.report_contention(from, (txn_meta, true), receipt, draft, now);
-        let (far_id, tied) = (prepare.far_id.map(Blob::new), prepare.tied.map(|it| it.to_set()));
+        let (far_id, tied) = (prepare.far_id, prepare.tied.map(|it| it.to_set()));
         let new = NewIntent { coordinator: from, txn_meta, participant, far_id, tied };
         self.intents.log_draft(new, (steps, receipt), draft, clock, txn_context!(self));
         self.answer_prepare(from, attempt, (draft.outputs.view(), 0), lifetimes, clock);
@@ -105,9 +104,7 @@ impl Leader {
         }
         let reply = self.make_reply(decide, draft.outputs.view(), clock).ok()?;
         self.report_contention(from, (txn_meta, false), None, draft, clock.now());
-        let Draft { keys, overlays, requests, .. } = draft;
-        let writes = Writes { keys, overlays, requests, plan: None };
-        self.commit(from, decide, (writes, receipt), reply, clock);
+        self.commit(from, decide, (draft.writes(steps, None), receipt), reply, clock);
         Some(())
     }
 
@@ -164,7 +161,17 @@ impl Leader {
         engine: &mut Engine,
         clock: &Clock,
     ) -> Option<Lifetimes> {
-        draft.evaluate(steps, self.range, &mut self.cache, engine)?;
+        let Leader { cache, locks, range, .. } = self;
+        let is_whole = |key, removes, cache: &_| is_indivisible(key, &|| removes, cache, locks);
+        let edited = match steps.has(Traits::RARE) {
+            true => Err(Exit::NotPlain),
+            false => draft.make_edits(steps, *range, is_whole, cache, engine),
+        };
+        match edited {
+            Ok(()) => {}
+            Err(Exit::NotPlain) => self.evaluate_on_overlays(steps, draft, engine)?,
+            Err(Exit::MustWait) => return None,
+        }
         if draft.outputs.as_bytes().len() > self.tuning.large {
             return None;
         }
@@ -173,9 +180,7 @@ impl Leader {
             clocks::outlives_request(time, self.came_by(from, clock), clock).then_some(())?;
         }
         let Leader { cache, locks, tuning, .. } = self;
-        draft.choose_locks(steps, receipt, |key, removes| {
-            is_indivisible(key, removes, cache, locks)
-        });
+        receipt.into_iter().for_each(|key| add_receipt_request(key, &mut draft.requests));
         let waiter = || LockWaiter {
             owner: Owner { priority: txn_meta.priority(), attempt: txn_meta.attempt },
             holds,
@@ -192,6 +197,20 @@ impl Leader {
         CpuCost::ShardAttempt.count();
         let expired = draft.expired.map(|time| clocks::if_credible(time, clock));
         Some(Lifetimes { soonest: None, expired })
+    }
+
+    #[cold]
+    fn evaluate_on_overlays(
+        &mut self,
+        steps: StepsRef,
+        draft: &mut Draft,
+        engine: &mut Engine,
+    ) -> Option<()> {
+        let Leader { cache, locks, range, .. } = self;
+        draft.clear();
+        draft.evaluate(steps, *range, cache, engine)?;
+        draft.choose_locks(steps, |key, removes| is_indivisible(key, removes, cache, locks));
+        Some(())
     }
 
     /// The latest that the wall time can have been when a request came that is only now received.
@@ -238,7 +257,7 @@ impl Leader {
     }
 }
 
-#[inline(never)]
+#[inline(always)]
 pub(super) fn enter(action: Action, attempt: Attempt, steps: StepsRef, id: Option<&[u8]>) -> Scope {
     let name = RequestName { attempt: Some(attempt), id, steps: steps.len(), keys: None };
     activity::enter_request(action, name)

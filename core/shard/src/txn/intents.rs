@@ -13,7 +13,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Address, Blob, Clock, HashMap, Instant, Slot, Timestamp,
+    Address, Blob, Clock, Endpoint, HashMap, Instant, NodeId, Slot, Timestamp,
     activity::Action,
     codec::{self, Malformed},
     coverage, prefetch,
@@ -45,7 +45,8 @@ const MAX_SPARE: usize = 256;
 
 #[derive(Default)]
 pub struct Intents {
-    spare: Vec<(FlatSteps, Vec<LockRequest>)>,
+    #[expect(clippy::vec_box, reason = "it is the boxes that are used again")]
+    spare: Vec<Box<Intent>>,
     pub(super) open: HashMap<Attempt, Box<Intent>>,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
     unlogged: VecDeque<(BatchId, Attempt, Timestamp)>,
@@ -71,7 +72,7 @@ pub struct Intent {
     /// Who sent its Prepare.
     pub coordinator: Address,
     /// Its transaction's ID, if that belongs on another shard.
-    far_id: Option<Blob>,
+    far_id: FarId,
     pub arrived: Instant,
     /// A wall time that had come when it was logged, or zero if it was inherited.
     pub(super) logged_at: UnixMillis,
@@ -89,6 +90,27 @@ pub struct Intent {
     /// Its outcome, while it waits for its keys to be loaded or for room in the log.
     pub(super) commit: Option<Commit>,
     pub(super) wait: Option<Wait>,
+}
+
+/// An optional ID, in a buffer that is used again.
+#[derive(Default)]
+struct FarId {
+    bytes: Vec<u8>,
+    is_some: bool,
+}
+
+impl FarId {
+    #[inline]
+    fn get(&self) -> Option<&[u8]> {
+        self.is_some.then_some(&self.bytes)
+    }
+
+    #[inline]
+    fn set(&mut self, id: Option<&[u8]>) {
+        self.bytes.clear();
+        self.bytes.extend_from_slice(id.unwrap_or_default());
+        self.is_some = id.is_some();
+    }
 }
 
 /// An intent's steps.
@@ -144,19 +166,24 @@ impl Intent {
 
     #[inline]
     fn unpin(&mut self, cache: &mut Cache) {
-        match self.plan.take() {
-            Some(plan) => plan.finish(cache),
-            None => self.keys().for_each(|key| cache.unpin(key)),
+        #[cold]
+        #[expect(clippy::boxed_local, reason = "the plan is moved out of line")]
+        fn finish(plan: Box<Plan>, cache: &mut Cache) {
+            plan.finish(cache);
         }
+        if let Some(plan) = self.plan.take() {
+            return finish(plan, cache);
+        }
+        self.flat.keys.iter().for_each(|&key| cache.unpin(key));
+        self.flat.receipt.into_iter().for_each(|key| cache.unpin(key));
     }
 
     /// Logs its row, which is new unless `exists`.
     #[inline]
     pub(super) fn log(&self, exists: bool, cache: &Cache, outbox: &mut Outbox) {
         let row = &row_keys::intent(self.holder.owner.attempt);
-        let change =
-            |value| if exists { Change::Put { row, value } } else { Change::Create { row, value } };
-        outbox.log_with(|out| self.write_row(cache, out), change);
+        let name = |out: &mut Vec<u8>| out.extend_from_slice(row);
+        outbox.changes.put_with(!exists, name, |out| self.write_row(cache, out));
     }
 
     /// Whether it will soon change for one who awaits it, even if its anchor is lost. Either it is known
@@ -204,11 +231,11 @@ impl Intent {
 }
 
 /// An intent that has yet to be granted its locks.
-pub struct NewIntent {
+pub struct NewIntent<'a> {
     pub coordinator: Address,
     pub txn_meta: TxnMeta,
     pub participant: Slot,
-    pub far_id: Option<Blob>,
+    pub far_id: Option<&'a [u8]>,
     pub tied: TiedKeys,
 }
 
@@ -346,7 +373,7 @@ impl Intents {
         clock: &Clock,
         ctx: &mut TxnContext,
     ) {
-        let mut intent = Intent::new(new, clock.now(), ctx.outbox.open_batch(), ctx.tuning);
+        let mut intent = self.begin(new, clock.now(), ctx.outbox.open_batch(), ctx.tuning);
         // mutant: guard_intent/2
         (intent.plan, intent.requests) = (Some(Box::new(plan)), requests);
         ctx.locks.grant(&intent.holder, &intent.requests, clock.now());
@@ -363,14 +390,12 @@ impl Intents {
         clock: &Clock,
         ctx: &mut TxnContext,
     ) {
-        let mut intent = Intent::new(new, clock.now(), ctx.outbox.open_batch(), ctx.tuning);
-        if let Some(spare) = self.spare.pop() {
-            (intent.flat, intent.requests) = spare;
-        }
+        let mut intent = self.begin(new, clock.now(), ctx.outbox.open_batch(), ctx.tuning);
         // mutant: guard_intent
         draft.keep(steps, &mut intent.flat, &mut intent.requests);
         intent.flat.receipt = receipt;
-        intent.keys().for_each(|key| ctx.cache.pin(key));
+        intent.flat.keys.iter().for_each(|&key| ctx.cache.pin(key));
+        receipt.into_iter().for_each(|key| ctx.cache.pin(key));
         // mutant: flat_intent_holds
         ctx.locks.grant_lightly(&intent.holder, &intent.requests, clock.now());
         self.log_intent(intent, clock.now(), clock, ctx);
@@ -423,8 +448,9 @@ impl Intents {
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let (txn_meta, coordinator) =
             (TxnMeta { attempt, first_start_ts, anchor }, coordinator.into());
+        let far_id = far_id.as_deref();
         let new = NewIntent { coordinator, txn_meta, participant, far_id, tied };
-        let mut intent = Intent::new(new, clock.now(), BatchId::NONE, ctx.tuning);
+        let mut intent = self.begin(new, clock.now(), BatchId::NONE, ctx.tuning);
         (intent.requests, intent.plan) = (plan.lock_requests(|_, _| false), Some(Box::new(plan)));
         ctx.locks.grant(&intent.holder, &intent.requests, clock.now());
         self.open.insert(attempt, intent);
@@ -432,44 +458,95 @@ impl Intents {
     }
 }
 
-impl Intent {
-    /// It has no steps and no locks yet.
+impl Intents {
+    /// An intent that has no steps and no locks yet.
     #[inline(always)]
-    fn new(new: NewIntent, arrived: Instant, logged_in: BatchId, tuning: &Tuning) -> Box<Intent> {
+    fn begin(
+        &mut self,
+        new: NewIntent,
+        arrived: Instant,
+        logged_in: BatchId,
+        tuning: &Tuning,
+    ) -> Box<Intent> {
         let NewIntent { coordinator, txn_meta, participant, far_id, tied } = new;
-        let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
-        let is_inherited = logged_in == BatchId::NONE;
+        let (mut intent, is_inherited) =
+            (self.spare.pop().unwrap_or_else(Intent::blank), logged_in == BatchId::NONE);
         // mutant: skip_not_inherited
         let commits_above = is_inherited.then_some(Timestamp(0));
-        let owner = Owner { priority, attempt };
-        let holder =
+        let owner = Owner { priority: txn_meta.priority(), attempt: txn_meta.attempt };
+        intent.holder =
             LockHolder { owner, status: HolderStatus::Running, is_inherited, commits_above };
         // An inherited intent has already stood through an election.
-        let suspect_at =
+        intent.suspect_at =
             if is_inherited { arrived + tuning.coordinator_timeout / 4 } else { arrived };
+        (intent.anchor, intent.participant) = (txn_meta.anchor, participant);
+        (intent.coordinator, intent.arrived) = (coordinator, arrived);
+        (intent.logged_in, intent.logged_at) = (logged_in, 0);
+        intent.far_id.set(far_id);
+        intent.tied = tied;
+        intent
+    }
+}
+
+impl Intent {
+    #[cold]
+    fn blank() -> Box<Intent> {
+        let (owner, status) = (Owner::default(), HolderStatus::Running);
         Box::new(Intent {
-            anchor: txn_meta.anchor,
-            participant,
+            anchor: Slot(0),
+            participant: Slot(0),
             flat: FlatSteps::default(),
             plan: None,
-            tied,
+            tied: None,
             patience: Patience::Untried,
             is_awaited: false,
             requests: Vec::new(),
-            holder,
-            coordinator,
-            far_id,
-            arrived,
+            holder: LockHolder { owner, status, is_inherited: false, commits_above: None },
+            coordinator: Address { node: NodeId(0), endpoint: Endpoint::Agent },
+            far_id: FarId::default(),
+            arrived: Instant(0),
             logged_at: 0,
-            logged_in,
+            logged_in: BatchId::NONE,
             emptied: None,
             has_found_commit: false,
-            suspect_at,
+            suspect_at: Instant(0),
             pushed: None,
             lookup: None,
             commit: None,
             wait: None,
         })
+    }
+
+    /// Whether it differs from a [blank](Intent::blank) one only in its steps and its locks, and in what
+    /// [`Intents::begin`] sets. Every field is named, so that a new one cannot be overlooked.
+    #[inline]
+    fn is_uneventful(&self) -> bool {
+        matches!(
+            self,
+            Intent {
+                plan: None,
+                patience: Patience::Untried,
+                is_awaited: false,
+                emptied: None,
+                has_found_commit: false,
+                pushed: None,
+                lookup: None,
+                commit: None,
+                wait: None,
+                anchor: _,
+                participant: _,
+                flat: _,
+                tied: _,
+                requests: _,
+                holder: _,
+                coordinator: _,
+                far_id: _,
+                arrived: _,
+                logged_at: _,
+                logged_in: _,
+                suspect_at: _,
+            }
+        )
     }
 }
 
@@ -534,7 +611,7 @@ impl Intents {
         mut intent: Box<Intent>,
         ctx: &mut TxnContext,
     ) {
-        ctx.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
+        ctx.outbox.delete(&row_keys::intent(attempt));
         if intent.emptied.is_some() {
             ctx.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });
         }
@@ -543,11 +620,11 @@ impl Intents {
         }
         ctx.txn_records.resolve(attempt);
         ctx.locks.release(&intent.holder, &intent.requests);
-        let is_flat = intent.plan.is_none();
+        let is_uneventful = intent.is_uneventful();
         intent.unpin(ctx.cache);
-        if is_flat && self.spare.len() < MAX_SPARE && intent.flat.clear() {
+        if is_uneventful && self.spare.len() < MAX_SPARE && intent.flat.clear() {
             intent.requests.clear();
-            self.spare.push((intent.flat, intent.requests));
+            self.spare.push(intent);
         }
     }
 
@@ -575,6 +652,7 @@ impl Intents {
 
 /// The rows between this mark and the next deletion of an intent are that intent's, and no others
 /// are. A [scan](crate::LogScan) could not otherwise tell whose a row is.
+#[inline]
 pub(super) fn begin_resolution(outbox: &mut Outbox) {
-    outbox.log(Change::Delete { row: row_keys::RESOLUTION });
+    outbox.delete(row_keys::RESOLUTION);
 }

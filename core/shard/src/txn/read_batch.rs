@@ -52,7 +52,7 @@ struct Reading {
 }
 
 impl Leader {
-    #[inline]
+    #[inline(never)]
     pub(crate) fn read_batch(
         &mut self,
         from: Address,

@@ -18,18 +18,19 @@ mod record;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tallyport_model::{
-    Instant, Slot, Timestamp,
+    Blob, Instant, Slot, Timestamp,
     codec::{self, Malformed},
     consistency::Consistency,
     coverage,
     protocol::{Attempt, Refusal, Relay, WriteResult},
     rows::Change,
+    stored::StoredDecision,
     verify,
 };
 
 use self::page::{Kind, Page, Pages, Walk};
-pub use self::record::{OwedReceipt, Record};
 use crate::{
     Tuning,
     ids::BatchId,
@@ -47,6 +48,30 @@ pub const EXPIRY_INCARNATION: u64 = 0;
 /// up its requests. So a sweep takes this many, and this fraction of those that are waiting.
 const MIN_GC_PAGES: usize = 16;
 const GC_DIVISOR: usize = 64;
+
+/// The one place that says how an attempt ended, or a [`Relay`]'s copy of that.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    #[serde(with = "StoredDecision")]
+    pub result: Result<WriteResult, Refusal>,
+    /// The shard that decided, as the attempt names it.
+    pub anchor: Slot,
+    /// The participants of a commit that are not known to have resolved it.
+    pub unresolved: SmallVec<[Slot; 8]>,
+    pub receipt: Option<OwedReceipt>,
+    /// This shard, if the record is a copy.
+    pub keeper: Option<Slot>,
+    /// When the transaction's first attempt started, if this is the commit of a retry.
+    pub first_start: Option<Timestamp>,
+}
+
+/// What the participant that claimed the receipt needs, besides the outputs, to write it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OwedReceipt {
+    pub to: Slot,
+    pub fingerprint: u64,
+    pub memo: Blob,
+}
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {

@@ -7,7 +7,9 @@ use tallyport_model::{
     Address, Clock, Instant, Slot,
     activity::Action,
     coverage,
+    cpu_cost::CpuCost,
     protocol::{Attempt, Commit, Status, ToCoordinator},
+    request::Receipt,
 };
 
 use super::{
@@ -21,8 +23,8 @@ use crate::{
     Engine, Leader,
     context::context,
     eval::plan::Limits,
-    history::{Origin, Writes},
-    ids::BatchId,
+    history::{Effects, Origin, Writes},
+    ids::{BatchId, KeyId},
     limits::repeated_names::{self, IfSpent},
     mvcc::cache::{BlockedRequest, ReceiptPlace, Stamp},
     outbox::{Letter, Outbox},
@@ -69,15 +71,37 @@ impl Leader {
             self.intents.open.insert(attempt, intent);
             return;
         }
-        let mut commit = Some(commit);
         // mutant: cap_entry/2
-        if intent.plan.is_none() && !self.batch_is_full() {
+        let is_flat = intent.plan.is_none() && !self.batch_is_full();
+        let Intent { flat, requests, .. } = &*intent;
+        if !is_flat || !flat.can_edit(requests, &self.cache) {
+            return self.commit_by_replay(intent, commit, is_flat.then_some(engine), clock);
+        }
+        let id = flat.receipt.map(|id| &*self.cache[id].name);
+        let _activity = enter(Action::Resolve, attempt, flat.steps.view(), id);
+        CpuCost::Step.count_many(flat.edits.len());
+        self.cache.cost.charge(flat.edits.len(), flat.steps.as_bytes().len());
+        let effects = Effects::Edits(&flat.edits, flat.steps.as_bytes());
+        self.apply_commit(&intent, Writes { keys: &flat.keys, requests, effects }, commit, clock);
+        self.intents.release_intent(attempt, intent, txn_context!(self));
+    }
+
+    /// Runs an intent's writes again: in the draft if it is given the engine, and otherwise by a plan.
+    #[cold]
+    fn commit_by_replay(
+        &mut self,
+        intent: Box<Intent>,
+        commit: Commit,
+        engine: Option<&mut Engine>,
+        clock: &mut Clock,
+    ) {
+        let (attempt, mut commit) = (intent.holder.owner.attempt, Some(commit));
+        if let Some(engine) = engine.filter(|_| intent.flat.edits.is_empty()) {
             let id = intent.flat.receipt.map(|id| &*self.cache[id].name);
             let _activity = enter(Action::Resolve, attempt, intent.flat.steps.view(), id);
             self.with_draft(|leader, draft| {
                 draft.replay(&intent.flat, &mut leader.cache, engine)?;
-                let (keys, overlays) = (&draft.keys, &mut draft.overlays);
-                let writes = Writes { keys, overlays, requests: &intent.requests, plan: None };
+                let writes = draft.writes(intent.flat.steps.view(), Some(&intent.requests));
                 commit.take().map(|commit| leader.apply_commit(&intent, writes, commit, clock))
             });
         }
@@ -163,8 +187,7 @@ impl Leader {
         self.locks.note_resolved(&intent.requests);
         self.intents.note_emptied(keys, |key| self.scans.note_emptied(key), txn_context!(self));
         if let (Some(receipt), Some(key)) = (&commit.receipt, intent.receipt()) {
-            let place = ReceiptPlace::Key(key);
-            self.history.store_receipt(origin, place, receipt, stamp, clock, context!(self));
+            self.store_owed_receipt(origin, (key, receipt), stamp, clock);
             report(ToCoordinator::ReceiptLogged { attempt }, intent.coordinator, &mut self.outbox);
         }
         // mutant: record_copy
@@ -173,6 +196,24 @@ impl Leader {
         let owed =
             Acknowledgement { attempt, anchor, participant, prepared_in: Some(intent.logged_in) };
         self.acknowledgements.owe(owed, &mut self.outbox);
+    }
+
+    #[inline(never)]
+    fn store_owed_receipt(
+        &mut self,
+        origin: Origin,
+        (key, receipt): (KeyId, &Receipt),
+        stamp: Stamp,
+        clock: &Clock,
+    ) {
+        self.history.store_receipt(
+            origin,
+            ReceiptPlace::Key(key),
+            receipt,
+            stamp,
+            clock,
+            context!(self),
+        );
     }
 
     /// The attempt has committed, so its intent can have gone only by storing the receipt. As with a
@@ -285,7 +326,8 @@ impl Leader {
 /// The copy is logged with the receipt, so it exists before any client can learn of the commit.
 #[inline]
 fn keep_copy(attempt: Attempt, anchor: Slot, commit: Commit, ctx: &mut TxnContext) {
-    if let Some(relay) = commit.relay.filter(|_| ctx.txn_records.record(attempt).is_none()) {
+    if let Some(relay) = commit.relay.filter(|_| !ctx.txn_records.has_record(attempt)) {
+        std::hint::cold_path();
         coverage::reached("a shard keeps a copy of a commit's record");
         ctx.txn_records.note_commit(commit.at);
         let copy = Record::copy(anchor, commit.at, *relay);

@@ -1,6 +1,8 @@
 //! A write that runs from its record must keep every rule that a job keeps.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
+
+use tallyport_model::Threshold;
 
 use crate::harness::{Harness, Kind::*, TRANSFER, WAITING};
 
@@ -68,6 +70,47 @@ fn a_cold_key_and_a_cold_field_are_loaded_on_the_spot() {
 }
 
 #[test]
+fn a_write_that_looks_at_itself_loads_a_cold_field_too() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET b2.f 5, SET b2.g 6"), "ok");
+    harness.fail_over('b');
+    assert_eq!(harness.run("ADD b 1, IF b GE 11, ADD b2.f 1"), "ok");
+    assert_eq!(harness.run("GET b, GET b2.f"), "11 6");
+}
+
+#[test]
+fn an_intent_whose_field_has_left_the_cache_loads_it_again() {
+    Threshold::shrink(u64::MAX);
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET b2.c 1, SET b2.d 2, SET b2.e 3, SET b2.f 5, SET b2.g 6"), "ok");
+    harness.pass(2000);
+    let pending = harness.prepare("ADD a 1, ADD b2.f 1");
+    harness.shard('b').leader.set_memory(0);
+    harness.pass(100);
+    assert_eq!(harness.decide(&pending), "ok");
+    assert_eq!(harness.run("GET b2.f, GET b2.g"), "6 6");
+}
+
+#[test]
+fn a_calm_leader_sweeps_seldom_but_pushes_on_time() {
+    for offset in [0, 30, 60] {
+        let mut harness = Harness::new();
+        harness.pass(offset);
+        harness.prepare(TRANSFER);
+        harness.kill_coordinator();
+        let mut deadlines = BTreeSet::new();
+        for _ in 0..990 {
+            harness.pass(1);
+            deadlines.insert(harness.shard('b').leader.deadline());
+        }
+        assert!(deadlines.len() < 20, "{deadlines:?}");
+        assert_eq!(harness.sent(Push), 0);
+        harness.pass(35);
+        assert_eq!(harness.sent(Push), 1);
+    }
+}
+
+#[test]
 fn an_id_that_an_intent_holds_is_not_taken_for_unused() {
     let mut harness = Harness::new();
     let first = harness.prepare("ID b1, ADD a 1");
@@ -95,4 +138,16 @@ fn adds_that_resolve_out_of_order_are_undone_one_by_one_however_short_memory_is(
     assert_eq!(harness.wait(pin), "pinned");
     assert_eq!(harness.run("PINNED GET b, GET b1"), "11 nil");
     harness.kill_coordinator();
+}
+
+#[test]
+fn a_plain_write_ends_a_lifetime_and_an_add_does_not() {
+    let mut harness = Harness::new();
+    let late = harness.shard('b').clock.wall() + 1_000_000;
+    assert_eq!(harness.run(&format!("EXPIRE b {late}")), "ok");
+    let (expiring, lasting) = (harness.run("TTL b"), harness.run("TTL c"));
+    assert_eq!(harness.run("ADD b 1"), "ok");
+    assert!(harness.run("TTL b") == expiring && expiring != lasting);
+    assert_eq!(harness.run("SET b 1"), "ok");
+    assert_eq!(harness.run("TTL b"), lasting);
 }

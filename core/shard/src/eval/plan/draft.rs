@@ -3,6 +3,10 @@
 //! A leader has one draft, whose buffers every request uses in turn. It pins nothing and waits for nothing.
 //! It gives up, having changed nothing, as soon as a step needs more than the engine has at hand or could
 //! come near any limit. So it need check none of those.
+//!
+//! Plain steps become [`edits`]. Others run on overlays, and run again when their intent commits.
+
+mod edits;
 
 use smallvec::SmallVec;
 use tallyport_model::{
@@ -15,12 +19,18 @@ use tallyport_model::{
     },
 };
 
+pub use self::edits::Exit;
 use super::{Spent, load, need::Need};
 use crate::{
     Engine,
+    history::{Effects, Writes},
     ids::KeyId,
     locks::{LockRequest, add_requests},
-    mvcc::{cache::Cache, key::Key, overlay::Overlay},
+    mvcc::{
+        cache::Cache,
+        key::{Key, edits::Edit},
+        overlay::Overlay,
+    },
 };
 
 /// A step's key has its place in one byte.
@@ -36,8 +46,10 @@ const SPARE_KEYS: usize = 32;
 pub struct Draft {
     /// In the order in which the steps first name them.
     pub keys: Vec<KeyId>,
-    pub overlays: Vec<Overlay>,
-    /// For each step, its key's place in `keys`.
+    /// One for each of `requests` but that on the receipt, unless there is an overlay for each key.
+    edits: Vec<Edit>,
+    overlays: Vec<Overlay>,
+    /// For each step that runs on an overlay, its key's place in `keys`.
     places: Vec<u8>,
     pub outputs: Outputs,
     /// The first step that has failed. Later ones are not run.
@@ -58,6 +70,8 @@ pub struct Draft {
 pub struct FlatSteps {
     pub steps: Steps,
     pub keys: Vec<KeyId>,
+    /// As in the draft, it has either edits or places.
+    pub edits: Vec<Edit>,
     places: Vec<u8>,
     pub receipt: Option<KeyId>,
 }
@@ -73,7 +87,7 @@ impl Draft {
     }
 
     /// Runs the steps on the newest values of keys that lie in `range`.
-    #[inline]
+    #[inline(never)]
     pub fn evaluate(
         &mut self,
         steps: StepsRef,
@@ -101,7 +115,7 @@ impl Draft {
     }
 
     /// Runs the writes of an intent. See [`Plan::replay`](super::Plan::replay).
-    #[inline]
+    #[inline(never)]
     pub fn replay(
         &mut self,
         flat: &FlatSteps,
@@ -119,16 +133,29 @@ impl Draft {
     }
 
     /// Works out the locks that the steps need, once they have been evaluated.
-    #[inline]
+    #[inline(never)]
     pub fn choose_locks(
         &mut self,
         steps: StepsRef,
-        receipt: Option<KeyId>,
         is_indivisible: impl Fn(KeyId, &dyn Fn() -> bool) -> bool,
     ) {
         let mut placed = SmallVec::<[_; 16]>::new();
         steps.iter().zip(&self.places).for_each(|(step, &at)| placed.push((at.into(), step)));
-        add_requests(&mut placed, (&self.keys, receipt), is_indivisible, &mut self.requests);
+        add_requests(&mut placed, (&self.keys, None), is_indivisible, &mut self.requests);
+    }
+
+    /// What the steps do, under these locks or else under the draft's own.
+    #[inline]
+    pub fn writes<'a>(
+        &'a mut self,
+        steps: StepsRef<'a>,
+        locks: Option<&'a [LockRequest]>,
+    ) -> Writes<'a> {
+        let effects = match self.overlays.is_empty() {
+            true => Effects::Edits(&self.edits, steps.as_bytes()),
+            false => Effects::Overlays(&mut self.overlays, None),
+        };
+        Writes { keys: &self.keys, requests: locks.unwrap_or(&self.requests), effects }
     }
 
     /// Gives an intent the steps, their keys and their locks, and takes its empty buffers in exchange.
@@ -136,22 +163,34 @@ impl Draft {
     pub fn keep(&mut self, steps: StepsRef, flat: &mut FlatSteps, requests: &mut Vec<LockRequest>) {
         flat.steps.append(steps);
         std::mem::swap(&mut self.keys, &mut flat.keys);
+        std::mem::swap(&mut self.edits, &mut flat.edits);
         std::mem::swap(&mut self.places, &mut flat.places);
         std::mem::swap(&mut self.requests, requests);
     }
 
     #[inline(never)]
     pub fn clear(&mut self) {
-        if self.overlays.len() > SPARE_KEYS || self.bytes > MAX_BYTES / 8 {
+        if self.keys.len() > SPARE_KEYS || self.bytes > MAX_BYTES / 8 {
             return self.discard();
         }
         self.keys.clear();
-        self.overlays.clear();
-        self.places.clear();
-        self.outputs.clear();
+        self.edits.clear();
+        if !self.overlays.is_empty() {
+            self.clear_overlays();
+        }
+        if !self.outputs.is_empty() {
+            self.outputs.clear();
+        }
         self.requests.clear();
         (self.fault, self.soonest, self.expired) = (None, None, None);
-        (self.bytes, self.basic_steps, self.spent) = (0, 0, None);
+        (self.bytes, self.basic_steps) = (0, 0);
+    }
+
+    #[inline(never)]
+    fn clear_overlays(&mut self) {
+        self.overlays.clear();
+        self.places.clear();
+        self.spent = None;
     }
 
     #[cold]
@@ -161,13 +200,27 @@ impl Draft {
 
     #[inline(never)]
     fn add_key(&mut self, id: KeyId, cache: &Cache) -> usize {
-        let key = &cache[id];
+        self.note_key(id, &cache[id]);
+        self.overlays.push(Overlay { huge: cache.is_huge(id), ..Overlay::of(&cache[id]) });
+        self.keys.len() - 1
+    }
+
+    #[inline(always)]
+    fn note_key(&mut self, id: KeyId, key: &Key) {
         if let Some(at) = key.meta.expires {
             self.soonest = Some(self.soonest.map_or(at.get(), |it| it.min(at.get())));
         }
         self.keys.push(id);
-        self.overlays.push(Overlay { huge: cache.is_huge(id), ..Overlay::of(key) });
-        self.keys.len() - 1
+    }
+
+    #[inline(always)]
+    fn note_expiries(&mut self, step: StepRef, op: OpRef, id: KeyId, cache: &Cache) {
+        // These do the same whether or not their key has expired.
+        let is_blind = matches!(op, OpRef::Set { field: None, .. } | OpRef::Delete { field: None });
+        if step.answered() || !is_blind {
+            // mutant: draft_sees_expiries
+            self.expired = self.expired.max(cache.census.expired_through(Some(id)));
+        }
     }
 
     #[inline(never)]
@@ -180,11 +233,8 @@ impl Draft {
         engine: &mut Engine,
     ) -> Option<()> {
         let (id, op) = (self.keys[place], step.op());
-        // These do the same whether or not their key has expired.
-        let is_blind = matches!(op, OpRef::Set { field: None, .. } | OpRef::Delete { field: None });
-        if !is_replay && (step.answered() || !is_blind) {
-            // mutant: draft_sees_expiries
-            self.expired = self.expired.max(cache.census.expired_through(Some(id)));
+        if !is_replay {
+            self.note_expiries(step, op, id, cache);
         }
         let (key, overlay) = (&cache[id], &mut self.overlays[place]);
         // mutant: draft_loads_fields
@@ -303,6 +353,7 @@ impl FlatSteps {
     pub fn clear(&mut self) -> bool {
         self.steps.clear();
         self.keys.clear();
+        self.edits.clear();
         self.places.clear();
         self.receipt = None;
         self.steps.memory() <= 1 << 10

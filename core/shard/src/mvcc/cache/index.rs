@@ -15,7 +15,7 @@ use crate::ids::KeyId;
 pub struct NameHash(u32);
 
 impl NameHash {
-    #[inline(never)]
+    #[inline(always)]
     pub fn of(name: &[u8]) -> NameHash {
         let mut hasher = ProcessSeed.build_hasher();
         hasher.write(name);
@@ -44,7 +44,7 @@ impl Index {
     }
 
     /// From where this hash belongs, the first place that is vacant or holds what is wanted.
-    #[inline]
+    #[inline(always)]
     fn probe(&self, hash: NameHash, is_wanted: impl Fn(KeyId) -> bool) -> usize {
         let mut place = self.wrap(hash.0 as usize);
         loop {
@@ -62,7 +62,7 @@ impl Index {
     }
 
     /// `has_name` says whether a key with this hash is the one that is wanted.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, hash: NameHash, has_name: impl Fn(KeyId) -> bool) -> Option<KeyId> {
         Some(self.entries[self.probe(hash, has_name)].1).filter(|&id| id != VACANT.1)
     }

@@ -6,7 +6,11 @@
 
 use std::collections::VecDeque;
 
-use tallyport_model::{Blob, Timestamp, request::Receipt, rows::Query};
+use tallyport_model::{
+    Blob, Timestamp, codec,
+    request::{Outcome, Receipt},
+    rows::Query,
+};
 
 use super::{
     Cache, Stamp,
@@ -159,12 +163,14 @@ impl Cache {
         stamp: Stamp,
         outbox: &mut Outbox,
     ) {
-        let encoded = Blob::new(outbox.encode(receipt));
+        let encoded = Blob::new(outbox.encode_with(|out| write(receipt, out)));
         match place {
             ReceiptPlace::Key(key) => self.commit_receipt(key, encoded, stamp, outbox),
             ReceiptPlace::New(id) => {
                 let value = Value::String(encoded);
-                header::log(&id.row, false, (stamp.at, &value, KeyMeta::default()), outbox);
+                let head =
+                    |out: &mut Vec<u8>| header::write((stamp.at, &value, KeyMeta::default()), out);
+                outbox.changes.put_with(false, |out| out.extend_from_slice(&id.row), head);
                 let Value::String(encoded) = value else { unreachable!("it is a string") };
                 let (at, batch) = (stamp.at, outbox.open_batch());
                 self.new_receipts.push(NewReceipt { id, at, batch, encoded });
@@ -179,5 +185,40 @@ impl Cache {
         overlay.set(&self[id], None, Some(encoded));
         self.commit(id, &mut overlay, stamp, &[], outbox);
         self.keep_receipt(id, stamp.now);
+    }
+}
+
+/// Writes a receipt as serde would, which the commonest need not wait for.
+#[inline]
+fn write(receipt: &Receipt, out: &mut Vec<u8>) {
+    #[inline(never)]
+    fn write_any(receipt: &Receipt, out: &mut Vec<u8>) {
+        codec::encode_into(receipt, out);
+    }
+    match &receipt.outcome {
+        Outcome::Committed { outputs, memo } if outputs.is_empty() => {
+            out.extend_from_slice(&receipt.fingerprint.to_le_bytes());
+            out.extend_from_slice(&[0, 0]);
+            codec::put_number(memo.len() as u64, out);
+            memo.append_to(out);
+        }
+        _ => write_any(receipt, out),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plain_receipt_is_written_as_serde_writes_it() {
+        for length in [0, 5, 300] {
+            let (outputs, memo) = (Default::default(), Blob::new(&vec![7; length]));
+            let receipt =
+                Receipt { fingerprint: 513, outcome: Outcome::Committed { outputs, memo } };
+            let mut row = Vec::new();
+            write(&receipt, &mut row);
+            assert_eq!(row, codec::encode(&receipt));
+        }
     }
 }

@@ -4,8 +4,6 @@
 //! the pairs in byte order, as a reply has them | where each pair starts, in two bytes | each pair's tag
 //! ```
 
-use std::ops::Range;
-
 use tallyport_model::{
     codec, prefetch,
     step::{self, PairsRef},
@@ -82,35 +80,70 @@ impl Packed {
 
     /// Sets or removes a field.
     pub fn set(&mut self, name: Name, value: Option<&[u8]>) {
-        let (nth, old) = match (self.find(name), value) {
-            (None, None) => return,
-            (Some((nth, was)), _) => (nth, encoded_size(name.bytes) + encoded_size(was)),
-            (None, Some(_)) => (self.count_before(name.bytes), 0),
+        self.replace(name, value, |_| ());
+    }
+
+    /// The same, and returns what `keep` makes of the value that it had.
+    #[inline]
+    pub fn replace<T>(
+        &mut self,
+        name: Name,
+        value: Option<&[u8]>,
+        keep: fn(&[u8]) -> T,
+    ) -> Option<T> {
+        let (nth, old, kept) = match self.find(name) {
+            Some((nth, was)) => {
+                (nth, encoded_size(name.bytes) + encoded_size(was), Some(keep(was)))
+            }
+            None => (value.map(|_| self.count_before(name.bytes))?, 0, None),
         };
+        self.splice(nth, old, name, value);
+        kept
+    }
+
+    /// Puts a pair, or none, in the place of the `nth`, which takes `old` bytes or is not there.
+    #[inline(never)]
+    fn splice(&mut self, nth: usize, old: usize, name: Name, value: Option<&[u8]>) {
         let new = value.map_or(0, |value| encoded_size(name.bytes) + encoded_size(value));
         let (had, has) = (usize::from(old > 0), usize::from(new > 0));
-        let start = self.starts().get(nth).map_or(self.starts_at(), |&it| offset(it));
-        let (start_at, tag_at) = (self.starts_at() + 2 * nth, self.tags_at() + nth);
-
-        self.fit(self.bytes.len() + new + ENTRY_BYTES * has - old - ENTRY_BYTES * had);
-        if had != has {
-            self.resize(tag_at..tag_at + had, has).fill(name.place as u8);
-            let entry = self.resize(start_at..start_at + 2 * had, 2 * has);
-            entry.copy_from_slice(&(start as u16).to_le_bytes()[..2 * has]);
-            self.count = self.count + has as u32 - had as u32;
-        }
-        let room = self.resize(start..start + old, new);
-        if let Some(value) = value {
-            put(value, put(name.bytes, room));
-        }
-        let later = self.starts_at() + 2 * (nth + has)..self.tags_at();
+        let (starts_at, tags_at, length) = (self.starts_at(), self.tags_at(), self.bytes.len());
+        let start = self.starts().get(nth).map_or(starts_at, |&it| offset(it));
         let shift = (new as u16).wrapping_sub(old as u16);
-        for start in self.bytes[later].as_chunks_mut().0 {
+        for start in self.bytes[starts_at + 2 * (nth + had)..tags_at].as_chunks_mut().0 {
             *start = u16::from_le_bytes(*start).wrapping_add(shift).to_le_bytes();
+        }
+
+        // What lies between the pair, its start and its tag moves as three runs.
+        let (start_at, tag_at) = (starts_at + 2 * nth, tags_at + nth);
+        let (new_start_at, new_tag_at) =
+            (start_at + new - old, tag_at + new + 2 * has - old - 2 * had);
+        let first = (start + old..start_at, start + new);
+        let second = (start_at + 2 * had..tag_at, new_start_at + 2 * has);
+        let third = (tag_at + had..length, new_tag_at + has);
+        let new_length = third.1 + third.0.len();
+        if new > old {
+            self.fit(new_length);
+            self.bytes.resize(new_length, 0);
+            [third, second, first]
+                .into_iter()
+                .for_each(|(run, to)| self.bytes.copy_within(run, to));
+        } else if new < old {
+            [first, second, third]
+                .into_iter()
+                .for_each(|(run, to)| self.bytes.copy_within(run, to));
+            self.bytes.truncate(new_length);
+            self.fit(new_length);
+        }
+        self.count = self.count + has as u32 - had as u32;
+        if let Some(value) = value {
+            put(value, put(name.bytes, &mut self.bytes[start..]));
+            self.bytes[new_start_at..][..2].copy_from_slice(&(start as u16).to_le_bytes());
+            self.bytes[new_tag_at] = name.place as u8;
         }
     }
 
     /// The field's number and its value.
+    #[inline(never)]
     fn find(&self, name: Name) -> Option<(usize, &[u8])> {
         memchr::memchr_iter(name.place as u8, &self.bytes[self.tags_at()..]).find_map(|nth| {
             let mut pair = &self.bytes[offset(self.starts()[nth])..];
@@ -119,9 +152,11 @@ impl Packed {
         })
     }
 
+    /// Names nearly always differ within a few bytes, so these are compared without a call.
+    #[inline(never)]
     fn count_before(&self, name: &[u8]) -> usize {
-        let name_at = |start| codec::take_bytes(&mut &self.bytes[offset(start)..]);
-        self.starts().partition_point(|&start| name_at(start) < Some(name))
+        let name_at = |start| codec::take_bytes(&mut &self.bytes[offset(start)..]).unwrap_or(&[]);
+        self.starts().partition_point(|&start| name_at(start).iter().lt(name))
     }
 
     /// Leaves room for a few more fields, so that a hash whose size wavers is not moved each time.
@@ -132,19 +167,6 @@ impl Packed {
         } else if length < self.bytes.capacity() / 2 {
             self.bytes.shrink_to(length);
         }
-    }
-
-    /// Gives a part of the buffer a new length, and returns that part.
-    #[inline(never)]
-    fn resize(&mut self, part: Range<usize>, length: usize) -> &mut [u8] {
-        let (before, end) = (self.bytes.len(), part.start + length);
-        if end != part.end {
-            let after = before + length - part.len();
-            self.bytes.resize(after.max(before), 0);
-            self.bytes.copy_within(part.end..before, end);
-            self.bytes.truncate(after);
-        }
-        &mut self.bytes[part.start..end]
     }
 
     #[inline]

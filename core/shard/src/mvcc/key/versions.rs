@@ -86,13 +86,11 @@ impl Key {
         undo_log: &mut Undoing,
         outbox: &mut Outbox,
     ) {
-        let row = &self.row();
-        self.written_in = outbox.open_batch();
         let past = self.past;
 
         let is_emptied = overlay.empties_long_key(self);
         if is_emptied || !self.can_undo(overlay) || overlay.meta != self.meta {
-            self.begin_rare_commit(overlay, at, row, undo_log, outbox);
+            self.begin_rare_commit(overlay, at, undo_log, outbox);
         }
         // A key is never a string and a hash at once, in either direction of the undo log.
         let text = overlay.value.text();
@@ -100,16 +98,11 @@ impl Key {
             self.remember(at, Undo::String { was: Some(was.clone()) }, undo_log);
         }
         overlay.fields.for_each(|field, value| {
-            let row = (!is_emptied || value.is_some()).then_some(&row[..]);
-            let is_shared = shared(Some(&field.name));
-            self.commit_field((field, value), (at, is_shared), row, undo_log, outbox);
+            let (is_shared, is_logged) = (shared(Some(&field.name)), is_emptied && value.is_none());
+            self.commit_field((field, value), (at, is_shared), is_logged, undo_log, outbox);
         });
         if text.is_some() {
-            let undo = match self.value.text() {
-                // mutant: shared_add_is_subtracted
-                Some(_) if shared(None) => Undo::Added { field: None, amount: overlay.added },
-                was => Undo::String { was: was.cloned() },
-            };
+            let undo = self.undo_of_string(shared(None).then_some(overlay.added));
             self.remember(at, undo, undo_log);
         }
 
@@ -117,7 +110,24 @@ impl Key {
             self.remember(at, Undo::Nothing, undo_log);
         }
         std::mem::swap(&mut self.value, &mut overlay.value);
-        self.log_value(&overlay.value, row, outbox);
+        self.finish_commit(&overlay.value, outbox);
+    }
+
+    /// How to undo a write of the string, which may only add this much to it and be shared with others.
+    #[inline(always)]
+    pub(super) fn undo_of_string(&self, shared: Option<i64>) -> Undo {
+        // mutant: shared_add_is_subtracted
+        match (self.value.text(), shared) {
+            (Some(_), Some(amount)) => Undo::Added { field: None, amount },
+            (was, _) => Undo::String { was: was.cloned() },
+        }
+    }
+
+    /// Ends a commit that has replaced this value.
+    #[inline(always)]
+    pub(super) fn finish_commit(&mut self, was: &Value, outbox: &mut Outbox) {
+        self.written_in = outbox.open_batch();
+        self.log_value(was, outbox);
         if !matches!(self.value, Value::Hash { .. }) {
             self.fields.mark_complete();
         }
@@ -129,12 +139,11 @@ impl Key {
         &mut self,
         overlay: &Overlay,
         at: Timestamp,
-        row: &[u8],
         undo_log: &mut Undoing,
         outbox: &mut Outbox,
     ) {
         if overlay.deletes_all_fields || overlay.empties_long_key(self) {
-            outbox.log(Change::DeleteAll { prefix: &row_keys::contents(row) });
+            outbox.log(Change::DeleteAll { prefix: &row_keys::contents(&self.row()) });
         }
         if overlay.deletes_all_fields {
             coverage::reached("a vast hash is deleted whole");
@@ -148,45 +157,65 @@ impl Key {
             self.remember(at, Undo::Lost, undo_log);
         }
         if overlay.meta != self.meta {
-            self.remember(at, Undo::KeyMeta { was: self.meta }, undo_log);
-            self.change_meta(overlay.meta, row, outbox);
+            self.change_meta(overlay.meta, at, undo_log, outbox);
         }
     }
 
-    /// There is no `head` if the field's removal has been logged already.
+    /// `is_logged` says that the field's removal has been logged already.
     #[inline(never)]
     fn commit_field(
         &mut self,
         (field, value): (&FieldKey, Option<&Blob>),
-        (at, is_shared): (Timestamp, bool),
-        head: Option<&[u8]>,
+        when: (Timestamp, bool),
+        is_logged: bool,
         undo_log: &mut Undoing,
         outbox: &mut Outbox,
     ) {
-        let (name, was) = (&field.name, self.fields.row(field).map(Blob::new));
-        match (head.map(|head| row_keys::field(head, field)).as_deref(), &was, value) {
-            (_, None, None) => return,
-            (None, ..) => coverage::reached("one change empties a long key"),
-            (Some(row), _, None) => outbox.log(Change::Delete { row }),
-            (Some(row), None, Some(value)) => outbox.log(Change::Create { row, value }),
-            (Some(row), _, Some(value)) => outbox.log(Change::Put { row, value }),
+        let (was, new) = (self.fields.row(field).map(Blob::new), value.map(|it| &**it));
+        let name = (field.place as u32, &field.name);
+        match (&was, value) {
+            (None, None) => return,
+            _ if is_logged => coverage::reached("one change empties a long key"),
+            _ => self.log_field(name, (was.is_some(), new), outbox),
         }
-        let growth = Growth::of(name, was.as_deref(), value.map(|it| &**it));
-        let undo = match difference(was.as_ref(), value, is_shared) {
-            Some(amount) => Undo::Added { field: Some(name.clone()), amount },
-            None => Undo::Field { place: field.place as u32, name: name.clone(), was, growth },
-        };
-        self.remember(at, undo, undo_log);
-        self.fields.set(field, value, self.written_in);
+        self.remember_field(name, (was, new), when, undo_log);
+        self.fields.set(field, value, outbox.open_batch());
     }
 
-    #[inline(never)]
+    /// Notes how to undo a change to the field that has this place and name, which may be shared with other
+    /// adds. Returns what it adds to the collection.
+    #[inline(always)]
+    pub(super) fn remember_field(
+        &mut self,
+        (place, name): (u32, &Blob),
+        (was, value): (Option<Blob>, Option<&[u8]>),
+        (at, is_shared): (Timestamp, bool),
+        undo_log: &mut Undoing,
+    ) -> Growth {
+        let growth = Growth::of(name, was.as_deref(), value);
+        let undo = match is_shared.then(|| difference(was.as_deref(), value)).flatten() {
+            Some(amount) => Undo::Added { field: Some(name.clone()), amount },
+            None => Undo::Field { place, name: name.clone(), was, growth },
+        };
+        self.remember(at, undo, undo_log);
+        growth
+    }
+
+    #[inline(always)]
     pub fn remember(&mut self, at: Timestamp, undo: Undo, undo_log: &mut Undoing) {
         undo_log.0.remember((undo_log.1, &mut self.past, &mut self.version), at, undo);
     }
 
-    fn change_meta(&mut self, meta: KeyMeta, head: &[u8], outbox: &mut Outbox) {
-        let was = std::mem::replace(&mut self.meta, meta);
+    #[cold]
+    pub(super) fn change_meta(
+        &mut self,
+        meta: KeyMeta,
+        at: Timestamp,
+        undo_log: &mut Undoing,
+        outbox: &mut Outbox,
+    ) {
+        let (was, head) = (std::mem::replace(&mut self.meta, meta), &self.row());
+        self.remember(at, Undo::KeyMeta { was }, undo_log);
         if let Some(old) = was.expires {
             outbox.log(Change::Delete { row: &row_keys::expiry(old.get(), head) });
         }
@@ -197,6 +226,7 @@ impl Key {
 }
 
 /// What a shared add added. Counters are exact modulo 2^64, since every true value fits.
-fn difference(was: Option<&Blob>, now: Option<&Blob>, shared: bool) -> Option<i64> {
-    shared.then(|| Some(integer(now?)?.wrapping_sub(integer(was?)?)))?
+#[inline(never)]
+fn difference(was: Option<&[u8]>, now: Option<&[u8]>) -> Option<i64> {
+    Some(integer(now?)?.wrapping_sub(integer(was?)?))
 }

@@ -6,7 +6,7 @@
 //! gone unanswered. That shard is often the anchor, and must load the receipt.
 
 use tallyport_model::{
-    Clock, Instant, Slot, coverage,
+    Blob, Clock, Instant, Slot, coverage,
     cpu_cost::CpuCost,
     protocol::{Attempt, CheckStatus, ToCoordinator, ToShard},
 };
@@ -81,7 +81,7 @@ impl Intents {
         // mutant: coordinator_is_asked
         ask_coordinator(attempt, intent, ctx);
         // mutant: check_receipt
-        if is_repeated && let Some(id) = intent.far_id.clone() {
+        if is_repeated && let Some(id) = intent.far_id.get().map(Blob::new) {
             let (to, asker) = (Slot::of(&id), intent.participant);
             let message = ToShard::CheckReceipt { attempt, asker, id };
             ctx.outbox.send(Letter::Tell { to, message, routine: false });

@@ -11,6 +11,7 @@ use std::borrow::Cow;
 
 use serde::{Serialize, Serializer};
 use tallyport_model::{
+    Address, Endpoint,
     codec::{self, Malformed},
     step::{Op, Step, StepsRef, Test},
     stored::StoredAddress,
@@ -22,23 +23,47 @@ use crate::mvcc::cache::Cache;
 const FLAT: [u8; 8] = [u8::MAX; 8];
 
 impl Intent {
+    /// The head is written as serde would write an [`IntentRow`].
     #[inline]
     pub(super) fn write_row(&self, cache: &Cache, out: &mut Vec<u8>) {
-        let (mark, planned, flat): (&[u8], _, &[u8]) = match self.work() {
-            Work::Planned(plan) => (&[], &plan.steps[..], &[]),
-            // mutant: flat_intent_is_logged
-            Work::Flat(flat) => (&FLAT, &[][..], flat.steps.as_bytes()),
+        let optional = |bytes: Option<&[u8]>, out: &mut Vec<u8>| {
+            out.push(bytes.is_some().into());
+            bytes.into_iter().for_each(|bytes| codec::put_bytes(bytes, out));
         };
-        let (first_start_ts, id) =
-            (self.holder.owner.priority.start_ts, self.receipt().map(|id| &cache[id].name));
-        let head = (first_start_ts, self.anchor, self.participant, Planned(planned), id);
-        out.extend_from_slice(mark);
-        codec::encode_into(
-            &(head, StoredAddress::from(self.coordinator), &self.far_id, &self.tied),
-            out,
-        );
-        out.extend_from_slice(flat);
+        if self.plan.is_none() {
+            out.extend_from_slice(&FLAT);
+        }
+        out.extend_from_slice(&self.holder.owner.priority.start_ts.0.to_le_bytes());
+        codec::put_number(self.anchor.0.into(), out);
+        codec::put_number(self.participant.0.into(), out);
+        match self.work() {
+            Work::Planned(plan) => write_rare(&Planned(&plan.steps), out),
+            Work::Flat(_) => out.push(0),
+        }
+        optional(self.receipt().map(|id| &*cache[id].name), out);
+        match self.coordinator {
+            Address { node, endpoint: Endpoint::Coordinator(worker) } => {
+                codec::put_number(node.0, out);
+                out.push(1);
+                codec::put_number(worker.into(), out);
+            }
+            other => write_rare(&StoredAddress::from(other), out),
+        }
+        optional(self.far_id.get(), out);
+        match self.tied {
+            None => out.push(0),
+            Some(_) => write_rare(&self.tied, out),
+        }
+        if let Work::Flat(flat) = self.work() {
+            // mutant: flat_intent_is_logged
+            out.extend_from_slice(flat.steps.as_bytes());
+        }
     }
+}
+
+#[inline(never)]
+fn write_rare(part: &impl Serialize, out: &mut Vec<u8>) {
+    codec::encode_into(part, out);
 }
 
 /// Reads either form.
@@ -54,28 +79,20 @@ pub fn decode_row(row: &[u8]) -> Result<IntentRow, Malformed> {
 struct Planned<'a>(&'a [Step]);
 
 impl Serialize for Planned<'_> {
-    #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        #[inline(never)]
-        fn serialize_all<S: Serializer>(steps: &[Step], serializer: S) -> Result<S::Ok, S::Error> {
-            serializer.collect_seq(steps.iter().map(|step| match &step.op {
-                Op::Guard { field, test: Test::Equal(_) | Test::NotEqual(_) } => {
-                    let op = Op::Guard { field: field.clone(), test: Test::Exists };
-                    Cow::Owned(Step { key: step.key.clone(), op, ..*step })
-                }
-                _ => Cow::Borrowed(step),
-            }))
-        }
-        match self.0 {
-            [] => serializer.collect_seq([(); 0]),
-            steps => serialize_all(steps, serializer),
-        }
+        serializer.collect_seq(self.0.iter().map(|step| match &step.op {
+            Op::Guard { field, test: Test::Equal(_) | Test::NotEqual(_) } => {
+                let op = Op::Guard { field: field.clone(), test: Test::Exists };
+                Cow::Owned(Step { key: step.key.clone(), op, ..*step })
+            }
+            _ => Cow::Borrowed(step),
+        }))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Address, Endpoint, NodeId, Slot, Timestamp};
+    use tallyport_model::{NodeId, Slot, Timestamp};
 
     use super::*;
 

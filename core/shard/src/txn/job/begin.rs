@@ -24,7 +24,7 @@ use crate::{
 };
 
 impl Leader {
-    #[inline]
+    #[inline(never)]
     pub(crate) fn prepare(
         &mut self,
         from: Address,
@@ -63,7 +63,7 @@ impl Leader {
         self.begin(requester, attempt, priority, task, plan, clock);
     }
 
-    #[inline]
+    #[inline(never)]
     pub(crate) fn decide(
         &mut self,
         from: Address,

@@ -38,6 +38,7 @@ impl Leader {
         let message = match task {
             Task::Prepare(Prepare { txn_meta, participant, far_id, tied }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
+                let far_id = far_id.as_deref();
                 let new = NewIntent { coordinator: from, txn_meta, participant, far_id, tied };
                 self.intents.log_plan(new, (plan, requests), arrived, clock, txn_context!(self));
                 delegation::join_delegations(

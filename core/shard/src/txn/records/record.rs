@@ -1,38 +1,14 @@
-//! One transaction record, and the `Resolve` that each of its participants is owed.
+//! Making and writing a transaction record, and the `Resolve` that each of its participants is owed.
 
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tallyport_model::{
-    Blob, Slot, Timestamp, codec,
+    Slot, Timestamp, codec,
     protocol::{Attempt, Commit, Refusal, Relay, ToShard, WriteResult},
     records::{Outgoing, Recipient, Resolve},
     request::{Outcome, Receipt},
-    stored::StoredDecision,
 };
 
-/// The one place that says how an attempt ended, or a [`Relay`]'s copy of that.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Record {
-    #[serde(with = "StoredDecision")]
-    pub result: Result<WriteResult, Refusal>,
-    /// The shard that decided, as the attempt names it.
-    pub anchor: Slot,
-    /// The participants of a commit that are not known to have resolved it.
-    pub unresolved: SmallVec<[Slot; 8]>,
-    pub receipt: Option<OwedReceipt>,
-    /// This shard, if the record is a copy.
-    pub keeper: Option<Slot>,
-    /// When the transaction's first attempt started, if this is the commit of a retry.
-    pub first_start: Option<Timestamp>,
-}
-
-/// What the participant that claimed the receipt needs, besides the outputs, to write it.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct OwedReceipt {
-    pub to: Slot,
-    pub fingerprint: u64,
-    pub memo: Blob,
-}
+use super::Record;
 
 impl Record {
     /// The record is a few bytes long whatever the refusal. In place of a twin's reply it says
