@@ -7,7 +7,7 @@
 //!
 //! | module | subject |
 //! |---|---|
-//! | [`record`] | what a commit records |
+//! | [`record`], [`writing`] | what a commit records, and how that is encoded |
 //! | [`pages`] | writing pages, and loading them before or after the engine has them |
 //! | [`queries`] | serving requests, and the resolved timestamp |
 //! | [`scan`], [`seek`], [`key_walk`] | reading by position, by wall time and by key |
@@ -26,6 +26,7 @@ mod record;
 mod scan;
 mod seek;
 mod split;
+mod writing;
 
 use std::time::Duration;
 
@@ -118,6 +119,8 @@ pub struct History {
     pub born_at: Option<Timestamp>,
     queries: Queries,
     shortcuts: Shortcuts,
+    /// The buffer in which a record's keys are encoded.
+    scratch: Vec<u8>,
     gc: Gc,
     /// A wall time that has come, and when any later date is next compared with the clocks.
     wall_reached: UnixMillis,
@@ -136,6 +139,7 @@ impl History {
             backups,
             queries,
             shortcuts,
+            scratch: Vec::new(),
             gc,
             wall_reached: 0,
             born_at: None,
@@ -166,9 +170,15 @@ impl History {
 
     #[inline]
     pub fn deadline(&self) -> Option<Instant> {
-        self.settings.first_bucket?;
+        self.settings.first_bucket.and_then(|_| self.find_deadline())
+    }
+
+    #[inline(never)]
+    fn find_deadline(&self) -> Option<Instant> {
         let dues = [self.queries.deadline(), self.gc.deadline(), self.settings.leases.deadline()];
-        dues.into_iter().flatten().chain(self.redate_deadline()).min()
+        let earlier =
+            |a: Option<Instant>, b: Option<Instant>| a.zip(b).map(|(a, b)| a.min(b)).or(a).or(b);
+        dues.into_iter().fold(self.redate_deadline(), earlier)
     }
 
     #[inline]

@@ -9,7 +9,7 @@ mod control;
 mod timers;
 mod wake;
 
-use std::collections::VecDeque;
+use std::{cell::Cell, collections::VecDeque};
 
 use bytes::Bytes;
 use tallyport_model::{
@@ -19,7 +19,7 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
-    records::{Outgoing, Read, Resolved, ToShardRef},
+    records::{Outgoing, Resolved, ToShardRef},
     rows::{MAX_ENTRY_BYTES, Query, Row},
     verify,
 };
@@ -53,11 +53,12 @@ use crate::{
         acknowledgements::Acknowledgements,
         context::txn_context,
         delegation::{self, DelegatedSums},
+        held::Held,
         intents::Intents,
         job::{Job, Requester, table::Jobs},
         kept_commits::KeptCommits,
         read_batch::Answers,
-        readers::{ReadRequest, Readers},
+        readers::Readers,
         receipt_gc::ReceiptGc,
         records::TxnRecords,
         reservations::Reservations,
@@ -91,6 +92,7 @@ pub struct Leader {
     pub(crate) jobs: Jobs,
     /// Reads that wait for a load or for news of an intent.
     pub(crate) readers: Readers,
+    pub(crate) held: Held,
     pub(crate) scans: Scans,
     pub(crate) gate: Gate,
     pub(crate) polled: Polled,
@@ -121,10 +123,12 @@ pub struct Leader {
     next_sweep: Instant,
     /// The latest that the next sweep may be, if nothing waits for it.
     calm_until: Instant,
+    /// Most of its deadline, unless it is not calm or has been stirred.
+    calm_deadline: Cell<Option<Instant>>,
     /// When a busy shard next frees old versions and records, which would be too many for one sweep.
     next_collection: Option<Instant>,
     /// When the open batch is to be taken even if nobody is waiting for it.
-    batch_due: Option<Instant>,
+    pub(crate) batch_due: Option<Instant>,
 }
 
 impl Leader {
@@ -199,6 +203,8 @@ impl Leader {
             counters: Counters::default(),
             next_sweep: now,
             calm_until: now,
+            calm_deadline: Cell::new(None),
+            held: Held::default(),
             next_collection: None,
             batch_due: None,
         };
@@ -259,6 +265,7 @@ impl Leader {
 
     /// Says whether the shard is to serve nobody unless its log shows that a restore has finished.
     pub fn require_claim(&mut self, is_required: bool) {
+        self.stir();
         self.restoration.needs_claim = is_required;
     }
 
@@ -286,24 +293,17 @@ impl Leader {
                 self.txn_records.acknowledge(attempt, participant, &mut self.outbox);
                 self.kept_commits.forget(attempt, participant, &mut self.outbox);
             }
-            ToShardRef::Read(read) => self.receive_read(from, read, clock),
+            ToShardRef::Read(read) => self.receive_read(from, read, engine, clock),
             ToShardRef::ReadBatch(batch) => self.read_batch(from, batch, engine, clock),
             // The worker answers this for any replica.
             ToShardRef::AckRequest(_) => {}
         }
         self.wake_waiters(clock);
         self.serve_reservations(clock);
-        self.cache.trim_for_loads();
-    }
-
-    #[inline(never)]
-    fn receive_read(&mut self, from: Address, read: &Read, clock: &mut Clock) {
-        let Read { request_id, at, pass, large, confirmation, time_left, steps } = *read;
-        if row_keys::can_hold_all(steps, None, self.range) {
-            let deadline = time_left.deadline(clock.now());
-            let request = ReadRequest { from, request_id, at, pass, large, confirmation, deadline };
-            self.read_in_order(request, steps.to_vec(), clock);
+        if self.cache.trim_for_loads() && self.cache.needs_sweep() {
+            self.stir();
         }
+        self.stir_after_message();
     }
 
     /// As [`Leader::receive_ref`], for a message of any kind, and with nothing at hand in the engine.
@@ -311,6 +311,7 @@ impl Leader {
         if message.with_view(|view| self.receive_ref(from, &view, &mut |_| None, clock)).is_some() {
             return;
         }
+        self.stir();
         if !row_keys::can_name_keys_of(&message, self.range) || self.entry_size().is_at_limit() {
             return;
         }
@@ -387,6 +388,7 @@ impl Leader {
         rows: Vec<Row>,
         clock: &mut Clock,
     ) -> Result<(), Malformed> {
+        self.stir();
         self.deliver_rows(load.0, rows, clock)?;
         self.admit_loads(clock);
         self.wake_waiters(clock);
@@ -416,6 +418,9 @@ impl Leader {
     #[inline(never)]
     fn close_batch(&mut self, now: Instant) -> Bytes {
         self.batch_due = None;
+        if self.cache.needs_sweep() {
+            self.stir();
+        }
         self.history.pages.close(&mut self.outbox);
         self.close_split_batch();
         self.txn_records.note_key_count(self.cache.key_count);
@@ -442,6 +447,7 @@ impl Leader {
 
     /// Every batch up to this one can be read from the engine.
     pub fn stored(&mut self, batch: u64) {
+        self.stir();
         self.cache.note_stored(BatchId(self.outbox.inherited().0 + batch));
         self.history.pages.note_stored(self.cache.stored());
         self.repeated_names.note_stored(self.cache.stored());
@@ -486,6 +492,7 @@ impl Leader {
 
     /// How much memory cached keys and their recent versions may take.
     pub fn set_memory(&mut self, bytes: usize) {
+        self.stir();
         self.cache.budget = bytes;
     }
 
@@ -504,6 +511,7 @@ impl Leader {
     /// Tells the leader that its shard was rebuilt from one replica in this term, which interrupts
     /// its history. Repeating the call changes nothing.
     pub fn note_rebuilt(&mut self, term: u64, clock: &Clock) {
+        self.stir();
         self.history.note_rebuilt(term, clock, &mut self.outbox);
     }
 
@@ -527,7 +535,7 @@ impl Leader {
 
     /// Whether this attempt is waiting here for anything but a lock, and has yet to run.
     pub fn is_loading_for(&self, attempt: Attempt) -> bool {
-        self.jobs.wait_of(attempt).is_some()
+        self.jobs.wait_of(attempt).is_some() || self.held.has_write(attempt)
     }
 
     /// Describes the leader for metrics. It takes time in proportion to the open intents.
@@ -537,7 +545,7 @@ impl Leader {
             open_intents: self.intents.len(),
             oldest_intent: oldest.unwrap_or_default(),
             records: self.txn_records.len(),
-            waiting: self.jobs.len() + self.readers.len(),
+            waiting: self.jobs.len() + self.readers.len() + self.held.len(),
             parked_writes: self.jobs.len(),
             has_unproposed: self.outbox.is_urgent(),
             pins: self.pins.len(),
@@ -570,6 +578,7 @@ impl Leader {
                 "{attempt:?} is resolved and still holds"
             );
         }
+        self.verify_deadline()?;
         self.txn_records.verify()
     }
 

@@ -9,6 +9,7 @@ mod at_once;
 mod commit;
 pub mod context;
 pub mod delegation;
+pub mod held;
 pub mod intents;
 pub mod job;
 pub mod kept_commits;

@@ -10,9 +10,11 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     // The count of lines does not depend on the address, so for most types it is a constant.
     let bytes = size_of_val(value).min(MAX_BYTES);
-    for line in 0..bytes.div_ceil(CACHE_LINE) {
-        prefetch_line(start.wrapping_add(line * CACHE_LINE));
-    }
+    let (lines, fetch) = (bytes.div_ceil(CACHE_LINE), |line: usize| {
+        prefetch_line(start.wrapping_add(line.wrapping_mul(CACHE_LINE)))
+    });
+    (0..lines / 8).for_each(|eight| (0..8).for_each(|line| fetch(eight << 3 | line)));
+    (lines & !7..lines).for_each(fetch);
     prefetch_line(start.wrapping_add(bytes.saturating_sub(1)));
 }
 

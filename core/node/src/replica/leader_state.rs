@@ -334,11 +334,24 @@ impl LeaderState {
     /// Passes on the leader's messages and effects, and serves its loads, until it has no more.
     #[inline]
     pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
+        if self.leader().is_some_and(Leader::has_held_ready) {
+            self.release_held(ctx, quick_load);
+        }
         self.route_leader_effects(ctx);
         if !self.wanted.is_empty() {
             self.serve_loads(ctx, quick_load);
         }
         self.allowance = QUICK_LOAD_BYTES;
+    }
+
+    #[inline(never)]
+    fn release_held(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
+        let Machine::Shard(leader) = &mut self.machine else { unreachable!("it leads") };
+        let (group, allowance, counters) =
+            (self.group, &mut self.allowance, &mut ctx.router.counters);
+        let engine =
+            &mut |query: &Query| load_quickly(quick_load, (group, query), allowance, counters);
+        leader.release_held(engine, &mut ctx.router.clock);
     }
 
     #[inline(never)]

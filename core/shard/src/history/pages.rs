@@ -6,14 +6,15 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Blob, Clock, Slot,
+    Blob, Clock,
     codec::{self, Malformed},
     coverage,
-    history::{ChangeRecord, Position, TimeBucket, Transaction},
+    history::{Position, TimeBucket},
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
 };
 
+use super::writing::NewRecord;
 use crate::{
     Effect,
     ids::{BatchId, LoadFor, LoadId},
@@ -28,12 +29,13 @@ pub struct Pages {
     unstored: VecDeque<(BatchId, Row)>,
     /// Tells apart the pages of one bucket. It starts at random, so no other leader's match ours.
     serial: u64,
-    scratch: Vec<u8>,
+    /// An emptied page.
+    spare: Vec<u8>,
 }
 
 /// One item of a page.
 pub enum Item<'a> {
-    /// An encoded [`ChangeRecord`].
+    /// An encoded [`ChangeRecord`](tallyport_model::history::ChangeRecord).
     Record(&'a [u8]),
     /// The name of an index row that points to this page's bucket, and is deleted with the page.
     IndexRow(&'a [u8]),
@@ -58,8 +60,8 @@ pub fn position_of(mut record: &[u8]) -> Result<Position, Malformed> {
 
 impl Pages {
     pub fn new(seed: u64) -> Pages {
-        let (open, unstored, scratch) = Default::default();
-        Pages { open, open_bytes: 0, unstored, serial: seed, scratch }
+        let (open, unstored, spare) = Default::default();
+        Pages { open, open_bytes: 0, unstored, serial: seed, spare }
     }
 
     #[inline]
@@ -67,36 +69,28 @@ impl Pages {
         self.open_bytes
     }
 
-    pub(super) fn add_record(
-        &mut self,
-        part: Transaction,
-        peers: Vec<Slot>,
-        emptied: Vec<u32>,
-        is_anchor: bool,
-        clock: &Clock,
-    ) {
+    pub(super) fn add_record(&mut self, record: NewRecord, is_anchor: bool, clock: &Clock) {
+        let time = record.time;
         let is_time_in_doubt =
-            !clock.is_time_precise() || clock.has_stepped_ahead() || !clock.is_borne_out(part.time);
-        // mutant: bound_by_leapt_clock
-        let (position, earliest) = (part.position, || part.time.min(clock.wall_passed()));
+            !clock.is_time_precise() || clock.has_stepped_ahead() || !clock.is_borne_out(time);
+        self.add(record, is_time_in_doubt, clock);
         // A participant records its part later, when a time that has passed says nothing of the commit.
-        let bound = (is_time_in_doubt && is_anchor).then(earliest);
-        self.add(&ChangeRecord { part, peers, is_time_in_doubt, emptied }, clock);
-        if let Some(time) = bound {
+        if is_time_in_doubt && is_anchor {
             coverage::reached("history: a doubtful date is given a lower bound");
-            let (receipt, keys, peers, emptied) = Default::default();
-            let part = Transaction { position, time, receipt, keys };
-            self.add(&ChangeRecord { part, peers, is_time_in_doubt: false, emptied }, clock);
+            // mutant: bound_by_leapt_clock
+            let time = time.min(clock.wall_passed());
+            self.add(NewRecord::empty(record.position, time), false, clock);
         }
     }
 
-    fn add(&mut self, record: &ChangeRecord, clock: &Clock) {
-        let mut encoded = std::mem::take(&mut self.scratch);
-        codec::encode_into(record, &mut encoded);
-        self.add_item(TimeBucket::of(record.part.position.at), 0, &encoded, clock);
-        encoded.clear();
-        encoded.shrink_to(64 << 10);
-        self.scratch = encoded;
+    #[inline(never)]
+    fn add(&mut self, record: NewRecord, is_time_in_doubt: bool, clock: &Clock) {
+        self.add_item(
+            TimeBucket::of(record.position.at),
+            0,
+            |out| record.write(is_time_in_doubt, out),
+            clock,
+        );
     }
 
     /// Notes that a key has a record in this bucket, to which no newer record may point.
@@ -108,11 +102,18 @@ impl Pages {
         outbox: &mut Outbox,
     ) {
         let name = row_keys::history_index(head, bucket);
-        self.add_item(bucket, 1, &name, clock);
+        self.add_item(bucket, 1, |out| out.extend_from_slice(&name), clock);
         self.put(&name, &[], outbox);
     }
 
-    fn add_item(&mut self, bucket: TimeBucket, kind: u8, bytes: &[u8], clock: &Clock) {
+    #[inline(always)]
+    fn add_item(
+        &mut self,
+        bucket: TimeBucket,
+        kind: u8,
+        write: impl FnOnce(&mut Vec<u8>),
+        clock: &Clock,
+    ) {
         // Nearly every item is in one of the last few buckets, and a second page does no harm.
         let mut recent = (0..self.open.len()).rev().take(8);
         let place = recent.find(|&place| self.open[place].0 == bucket).unwrap_or_else(|| {
@@ -120,22 +121,32 @@ impl Pages {
             // If the hybrid clock has leapt since the commit, the bucket alone makes it seem old.
             // mutant: late_page_dated_now
             let time = clock.wall_at(bucket.end()).max(clock.wall());
-            self.open.push((bucket, time, Vec::with_capacity(2048)));
+            self.open.push((bucket, time, std::mem::take(&mut self.spare)));
             self.open.len() - 1
         });
         let page = &mut self.open[place].2;
         let before = page.len();
         page.push(kind);
-        codec::put_bytes(bytes, page);
+        codec::put_with(page, write);
         self.open_bytes += page.len() - before;
     }
 
     /// Adds the open pages to the open batch.
     #[inline]
     pub fn close(&mut self, outbox: &mut Outbox) {
-        while let Some((bucket, time, items)) = self.open.pop() {
+        if !self.open.is_empty() {
+            self.close_each(outbox);
+        }
+    }
+
+    #[inline(never)]
+    fn close_each(&mut self, outbox: &mut Outbox) {
+        while let Some((bucket, time, mut items)) = self.open.pop() {
             self.serial = self.serial.wrapping_add(1);
             self.put(&row_keys::history_page(bucket, time, self.serial), &items, outbox);
+            items.clear();
+            items.shrink_to(64 << 10);
+            self.spare = items;
         }
         self.open_bytes = 0;
     }

@@ -7,15 +7,18 @@
 //! A write that changes nothing is in the chain too, but may point past others of its kind.
 
 use tallyport_model::{
-    Blob, Clock, HashMap, Slot, Timestamp, coverage,
-    history::{Change, Edit, KeyChanges, OldValue, Position, Target, TimeBucket, Transaction},
+    Blob, Clock, HashMap, Slot, Timestamp, codec, coverage,
+    history::{Change, Edit, KeyChanges, OldValue, Position, Target, TimeBucket},
     integer,
     protocol::Attempt,
     request::{Outcome, Receipt},
     step::UnixMillis,
 };
 
-use super::History;
+use super::{
+    History,
+    writing::{self, NewRecord, OneChange},
+};
 use crate::{
     context::Context,
     cost::MAX_OLD_VALUE_BYTES,
@@ -24,10 +27,12 @@ use crate::{
     locks::{LockRequest, only_adds},
     mvcc::{
         cache::{ReceiptPlace, Stamp},
-        header::Value,
+        fields::Name,
+        header::{KeyMeta, Value},
         key::{self, Key, edits::Edits},
         overlay::Overlay,
     },
+    outbox::Outbox,
     row_keys,
     txn::intents::Intents,
 };
@@ -40,9 +45,14 @@ const MAX_SHORTCUTS: usize = 256;
 pub struct Shortcuts(HashMap<Blob, (Timestamp, TimeBucket)>);
 
 impl Shortcuts {
+    #[inline]
+    fn take(&mut self, key: &Key) -> Option<(Timestamp, TimeBucket)> {
+        if self.0.is_empty() { None } else { self.0.remove(&key.name) }
+    }
+
     /// Points a record that changes nothing past the run of such records that it follows.
     fn shorten(&mut self, changes: &mut KeyChanges, key: &Key, at: Timestamp) {
-        let last = if self.0.is_empty() { None } else { self.0.remove(&key.name) };
+        let last = self.take(key);
         if changes.is_change() || key.value == Value::Missing || at <= key.version {
             return;
         }
@@ -145,10 +155,18 @@ impl History {
         clock: &Clock,
         ctx: &mut Context,
     ) {
-        let mut record = Recording::new(ctx);
+        let mut record = self.begin_record(ctx);
         for (id, edits) in all.by_key() {
-            let overlay = edits.to_overlay(&ctx.cache[id]);
-            self.record_key(&mut record, (id, edits.requests, &overlay), at, clock, ctx);
+            let key = &ctx.cache[id];
+            let Some((field, change)) = only_change(key, edits, &mut record.allowance) else {
+                let overlay = edits.to_overlay(key);
+                self.record_key(&mut record, (id, edits.requests, &overlay), at, clock, ctx);
+                continue;
+            };
+            self.shortcuts.take(key);
+            writing::write_key((&key.name, field), change, previous(key, at), &mut record.keys);
+            record.count += 1;
+            self.index_unchained(key, false, at, clock, ctx.outbox);
         }
         self.finish_record(record, origin, at, clock, ctx);
     }
@@ -164,7 +182,7 @@ impl History {
         ctx: &mut Context,
     ) {
         if self.is_recorded(stamp.at) {
-            let mut record = Recording::new(ctx);
+            let mut record = self.begin_record(ctx);
             for ((id, requests), overlay) in with_locks(keys, requests).zip(&*overlays) {
                 self.record_key(&mut record, (id, requests, overlay), stamp.at, clock, ctx);
             }
@@ -212,11 +230,10 @@ impl History {
             // This is no commit, so nothing else keeps a successor's clock above its record.
             ctx.txn_records.cover(stamp.at, ctx.tuning, ctx.outbox);
         }
-        let receipt = Some((ctx.cache.id_at(place).into(), receipt.clone()));
-        let position = Position::of(attempt, stamp.at);
         let time = self.date(stamp.at, prepared_at, clock, ctx.outbox);
-        let part = Transaction { position, time, receipt, keys: Vec::new() };
-        self.pages.add_record(part, Vec::new(), Vec::new(), prepared_at.is_none(), clock);
+        let empty = NewRecord::empty(Position::of(attempt, stamp.at), time);
+        let record = NewRecord { receipt: Some((ctx.cache.id_at(place), receipt)), ..empty };
+        self.pages.add_record(record, prepared_at.is_none(), clock);
     }
 
     /// Takes note of a new intent whose writes would leave no room in their log entry for a record.
@@ -249,9 +266,22 @@ impl History {
         self.is_recording() && at > self.settings.kept_after
     }
 
+    #[inline]
+    fn begin_record(&mut self, ctx: &Context) -> Recording {
+        // Deleting is how a full disk is cured, so it must not copy what it deletes.
+        let allowance = if ctx.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
+        Recording {
+            allowance,
+            count: 0,
+            keys: std::mem::take(&mut self.scratch),
+            emptied: Vec::new(),
+        }
+    }
+
+    #[inline(never)]
     fn record_key(
         &mut self,
-        Recording { allowance, keys, emptied }: &mut Recording,
+        Recording { allowance, count, keys, emptied }: &mut Recording,
         (id, requests, overlay): (KeyId, &[LockRequest], &Overlay),
         at: Timestamp,
         clock: &Clock,
@@ -265,32 +295,54 @@ impl History {
         let mut changes = key_changes(key, overlay, at, is_counter, allowance);
         self.shortcuts.shorten(&mut changes, key, at);
         if overlay.replaces_value && key.value.fields() > 0 && !overlay.deletes_all_fields {
-            emptied.push(keys.len() as u32);
+            emptied.push(*count);
         }
-        keys.push(changes);
-        for at in unchained_versions(key, overlay, at) {
+        codec::encode_into(&changes, keys);
+        *count += 1;
+        self.index_unchained(key, overlay.value == Value::Missing, at, clock, ctx.outbox);
+    }
+
+    #[inline(always)]
+    fn index_unchained(
+        &mut self,
+        key: &Key,
+        deletes: bool,
+        at: Timestamp,
+        clock: &Clock,
+        outbox: &mut Outbox,
+    ) {
+        for at in unchained_versions(key, deletes, at) {
             if at > self.settings.kept_after {
-                let (head, bucket) = (key.row(), TimeBucket::of(at));
-                self.pages.add_index_row(&head, bucket, clock, ctx.outbox);
+                self.pages.add_index_row(&key.row(), TimeBucket::of(at), clock, outbox);
             }
         }
     }
 
     fn finish_record(
         &mut self,
-        Recording { keys, emptied, .. }: Recording,
+        Recording { count, mut keys, emptied, .. }: Recording,
         Origin { attempt, peers, prepared_at }: Origin,
         at: Timestamp,
         clock: &Clock,
         ctx: &mut Context,
     ) {
         // An anchor that wrote nothing must still say where the rest of its transaction is.
-        if !keys.is_empty() || !peers.is_empty() {
+        if count > 0 || !peers.is_empty() {
             let position = Position::of(attempt, at);
             let time = self.date(at, prepared_at, clock, ctx.outbox);
-            let part = Transaction { position, time, receipt: None, keys };
-            self.pages.add_record(part, peers.to_vec(), emptied, prepared_at.is_none(), clock);
+            let record = NewRecord {
+                position,
+                time,
+                receipt: None,
+                keys: (count, &keys),
+                peers,
+                emptied: &emptied,
+            };
+            self.pages.add_record(record, prepared_at.is_none(), clock);
         }
+        keys.clear();
+        keys.shrink_to(64 << 10);
+        self.scratch = keys;
     }
 }
 
@@ -298,20 +350,53 @@ impl History {
 struct Recording {
     /// How many more bytes of old values it may keep.
     allowance: usize,
-    keys: Vec<KeyChanges>,
+    /// How many keys it has, and their encoded changes.
+    count: u32,
+    keys: Vec<u8>,
     emptied: Vec<u32>,
 }
 
-impl Recording {
-    fn new(ctx: &Context) -> Recording {
-        // Deleting is how a full disk is cured, so it must not copy what it deletes.
-        let allowance = if ctx.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
-        Recording { allowance, keys: Vec::new(), emptied: Vec::new() }
+/// What [`key_changes`] would find, if the edits change one string or one field and the key goes on as it was.
+#[inline(always)]
+fn only_change<'a>(
+    key: &'a Key,
+    edits: Edits<'a>,
+    allowance: &mut usize,
+) -> Option<(Option<&'a Blob>, OneChange<'a>)> {
+    use key::edits::Edit;
+    let (([request], &[edit]) | ([_, request], &[_, edit])) = (edits.requests, edits.edits) else {
+        return None;
+    };
+    let field = request.lock.field.as_ref();
+    let after = match edit {
+        // mutant: feed_adds/2
+        Edit::Add(amount) if request.escrow.is_some() => {
+            return Some((field, OneChange::Add(amount)));
+        }
+        Edit::Set { start, end } if field.is_some() || key.meta == KeyMeta::default() => {
+            Some(edits.value(start, end))
+        }
+        Edit::Delete if key.value.fields() > 1 => None,
+        _ => return None,
+    };
+    let before = field.map_or(key.get(None), |name| key.fields.get_named(Name::of(name)));
+    before.or(after)?;
+    *allowance = allowance.checked_sub(before.map_or(0, <[u8]>::len))?;
+    Some((field, OneChange::Replace { before, after }))
+}
+
+/// See [`KeyChanges::previous`].
+#[inline]
+fn previous(key: &Key, at: Timestamp) -> u64 {
+    match key.value {
+        Value::Missing => 0,
+        _ => TimeBucket::of(at).0.saturating_sub(TimeBucket::of(key.version).0),
     }
 }
 
 /// The timestamps to which nothing will point once this commit is applied to the key.
-fn unchained_versions(key: &Key, new: &Overlay, at: Timestamp) -> impl Iterator<Item = Timestamp> {
+#[inline]
+fn unchained_versions(key: &Key, deletes: bool, at: Timestamp) -> impl Iterator<Item = Timestamp> {
     let version = key.version.max(at);
     let is_late = TimeBucket::of(at) < TimeBucket::of(version);
     if is_late {
@@ -319,7 +404,7 @@ fn unchained_versions(key: &Key, new: &Overlay, at: Timestamp) -> impl Iterator<
     }
     // mutant: history_late_index
     // mutant: history_deletion_index
-    is_late.then_some(at).into_iter().chain((new.value == Value::Missing).then_some(version))
+    is_late.then_some(at).into_iter().chain(deletes.then_some(version))
 }
 
 /// The difference between a key and the overlay that is about to replace it.
@@ -371,12 +456,11 @@ fn key_changes(
     changes.sort_by_key(|change| !matches!(change.edit, Edit::Replace { after: None, .. }));
 
     let expires = [key.meta, new.meta].map(|meta| meta.expires.map(i64::from));
-    let previous = TimeBucket::of(at).0.saturating_sub(TimeBucket::of(key.version).0);
     KeyChanges {
         key: key.name.clone(),
         changes,
         expiry: (expires[0] != expires[1]).then_some((expires[0], expires[1])),
-        previous: if key.value == Value::Missing { 0 } else { previous },
+        previous: previous(key, at),
     }
 }
 

@@ -112,6 +112,11 @@ impl AwaitingClocks {
         (!self.requests.is_empty()).then_some(self.due)
     }
 
+    /// Whether any request waits for a round.
+    pub fn awaits_round(&self) -> bool {
+        !self.by_round.is_empty()
+    }
+
     /// Parks a request until it is known, of each of its keys, whether that had expired when it came.
     /// Keys that expire later do not hold it up, or one that names many might wait for ever.
     #[inline]

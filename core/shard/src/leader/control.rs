@@ -200,6 +200,7 @@ impl Leader {
 
     /// The answer to an [`Effect::OpenView`](crate::Effect::OpenView).
     pub fn view_opened(&mut self, view: u64) {
+        self.stir();
         self.split_view_opened(view);
         self.pins.view_opened(view, self.receipt_gc.retention_cutoff(), context!(self));
     }

@@ -3,8 +3,11 @@
 //! A leader sweeps often while anything waits or is short of room. Otherwise a sweep only frees what is old,
 //! and a lightly loaded shard would have more sweeps than requests. So it is then *calm*, and sweeps only as
 //! often as it must to be on time for a resend or a push.
+//!
+//! Its node asks for the deadline several times for each request. A calm leader keeps the answer until it is
+//! [stirred](Leader::stir), as it is by everything but a request that takes the short path.
 
-use tallyport_model::{Clock, Instant, Threshold, coverage};
+use tallyport_model::{Clock, Instant, Threshold, consistency::Consistency, coverage, verify};
 
 use super::Leader;
 use crate::{
@@ -23,6 +26,11 @@ impl Leader {
     /// Does all that is due: wounds, lookups, deferred requests, expiry and the periodic sweep.
     pub fn tick(&mut self, clock: &mut Clock) {
         let now = clock.now();
+        self.stir();
+        // Those whose round has been confirmed are left for a call that has the engine at hand.
+        if !self.has_held_ready() {
+            self.release_held(&mut |_| None, clock);
+        }
         self.intents.wound_younger_holders(now, txn_context!(self));
         self.jobs.send_wait_notices(now, &self.intents, txn_context!(self));
         self.readers.look_up_intents(&self.jobs, &mut self.intents, clock, txn_context!(self));
@@ -93,17 +101,60 @@ impl Leader {
     }
 
     /// When [`Leader::tick`] is next needed. An idle shard needs none.
+    #[inline]
     pub fn deadline(&self) -> Option<Instant> {
-        let mut first = self.sweep_deadline();
+        let kept = self.calm_deadline.get().unwrap_or_else(|| self.find_deadline());
+        let mut first = self.batch_due.map_or(kept, |due| due.min(kept));
+        self.history.deadline().into_iter().for_each(|due| first = first.min(due));
+        if !self.held.is_empty() {
+            first = first.min(self.held.since() + self.tuning.sweep);
+        }
+        (first != NEVER).then_some(first)
+    }
+
+    /// Call this before anything that may set a timer, or make anything wait.
+    #[inline]
+    pub(crate) fn stir(&mut self) {
+        self.calm_deadline.set(None);
+    }
+
+    /// Follows a flat message, which may have ended the shard's idleness or have met an inflated lock.
+    #[inline]
+    pub(super) fn stir_after_message(&mut self) {
+        // mutant: short_path_stirs
+        if self.calm_deadline.get() > Some(self.calm_until) || self.locks.has_inflated() {
+            self.stir();
+        }
+    }
+
+    /// All of the deadline that a calm leader keeps.
+    #[inline(never)]
+    fn find_deadline(&self) -> Instant {
+        let (mut first, is_calm) = self.find_timers();
+        if self.cache.needs_sweep() {
+            first = first.min(self.next_sweep);
+        }
+        self.calm_deadline.set(is_calm.then_some(first));
+        first
+    }
+
+    /// Checks that nothing has failed to stir it.
+    pub(super) fn verify_deadline(&self) -> Consistency {
+        let ((first, is_calm), kept) = (self.find_timers(), self.calm_deadline.get());
+        verify!(
+            kept.is_none_or(|kept| is_calm && kept <= first),
+            "it keeps the deadline {kept:?}, and not {first:?}"
+        );
+        Ok(())
+    }
+
+    /// The earliest timer, and whether the leader is calm.
+    #[inline(always)]
+    fn find_timers(&self) -> (Instant, bool) {
+        let mut first = NEVER;
         let mut note = |due: Option<Instant>| due.into_iter().for_each(|it| first = first.min(it));
-        note(self.batch_due);
-        note(self.next_collection);
-        note(self.cache.expiry_index.deadline().filter(|_| !self.restoration.is_under_way()));
-        note(self.receipt_gc.deadline());
-        note(self.history.deadline());
         note(self.split_deadline());
         note(self.restoration.deadline());
-        note(self.kept_commits.deadline());
         note(self.repeated_names.deadline());
         note(self.reservations.deadline());
         note((self.is_room_awaited() && !self.batch_is_full()).then_some(Instant(0)));
@@ -111,28 +162,35 @@ impl Leader {
         note(self.turn_budget.deadline());
         note(self.expirer.clocks.deadline(&self.outbox));
         note(self.polled.deadline());
-        note(self.locks.next_wound_due());
-        note(self.jobs.deadline());
-        note(self.readers.deadline());
-        (first != NEVER).then_some(first)
-    }
+        let has_waiters = !self.jobs.is_empty()
+            || !self.jobs.lines.is_empty()
+            || !self.readers.is_empty()
+            || !self.pins.is_empty()
+            || !self.gate.is_open() && !self.intents.is_empty()
+            || self.locks.has_inflated();
+        let is_calm = first == NEVER
+            && !has_waiters
+            && !self.is_room_awaited()
+            && !self.expirer.clocks.awaits_round()
+            && !self.restoration.is_under_way();
 
-    #[inline(always)]
-    fn sweep_deadline(&self) -> Instant {
-        let is_calm = self.jobs.is_empty()
-            && self.jobs.lines.is_empty()
-            && self.readers.is_empty()
-            && self.pins.is_empty()
-            && (self.gate.is_open() || self.intents.is_empty())
-            && !self.locks.has_inflated()
-            && !self.cache.needs_sweep();
-        if !is_calm {
-            return self.next_sweep;
-        }
         let is_idle = self.txn_records.is_idle()
             && self.intents.is_empty()
             && self.delegated_sums.is_empty()
             && !self.cache.has_history();
-        if is_idle { NEVER } else { self.calm_until }
+        let mut note = |due: Option<Instant>| due.into_iter().for_each(|it| first = first.min(it));
+        note(if has_waiters {
+            Some(self.next_sweep)
+        } else {
+            (!is_idle).then_some(self.calm_until)
+        });
+        note(self.next_collection);
+        note(self.cache.expiry_index.deadline().filter(|_| !self.restoration.is_under_way()));
+        note(self.receipt_gc.deadline());
+        note(self.kept_commits.deadline());
+        note(self.locks.next_wound_due());
+        note(self.jobs.deadline());
+        note(self.readers.deadline());
+        (first, is_calm)
     }
 }

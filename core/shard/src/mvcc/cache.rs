@@ -25,7 +25,7 @@ use tallyport_model::{
     step::Timed,
 };
 
-pub use self::new_receipts::{ReceiptPlace, UnusedId};
+pub use self::new_receipts::{ReceiptPlace, UnusedId, write_receipt};
 use self::{
     index::{Index, NameHash},
     keys::Keys,
@@ -248,12 +248,14 @@ impl Cache {
     }
 
     /// Makes room for what has been [loaded at once](Cache::load_at_once), now that its request has ended.
+    /// Returns whether anything was.
     #[inline]
-    pub fn trim_for_loads(&mut self) {
-        if self.loads_at_once > 0 {
-            let loads = std::mem::take(&mut self.loads_at_once);
+    pub fn trim_for_loads(&mut self) -> bool {
+        let loads = std::mem::take(&mut self.loads_at_once);
+        if loads > 0 {
             self.trim(loads * LOAD_STEPS);
         }
+        loads > 0
     }
 
     /// A key's version, if its head is in memory. Otherwise the engine's copy is current.

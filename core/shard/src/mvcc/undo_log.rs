@@ -5,7 +5,7 @@
 //! form a chain, which a snapshot walks backwards. A key only has the number of its newest entry, so to forget
 //! an entry touches no key, which by then would have left the processor's cache.
 
-use std::collections::VecDeque;
+use std::{borrow::Cow, collections::VecDeque};
 
 use tallyport_model::{Blob, Timestamp};
 
@@ -17,16 +17,32 @@ use crate::{
 /// A snapshot that is older than something forgotten follows a chain for no more than this.
 const MAX_DOUBTFUL_ENTRIES: usize = 256;
 
-pub struct UndoRecord {
+/// What a walk finds.
+pub struct UndoRecord<'a> {
     pub at: Timestamp,
+    pub undo: Cow<'a, Undo>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    at: Timestamp,
     /// The key's version before it. Commits that commute may be applied out of order, so that may be higher.
     before: Timestamp,
     key: KeyId,
     /// How far back the key's entry before it is, or 0 if it has none.
     distance: u32,
-    pub undo: Undo,
+    undo: Kept,
 }
 
+/// The commonest kind of [`Undo`] takes a word, and needs no dropping.
+#[derive(Clone, Copy)]
+enum Kept {
+    AddedToString(i64),
+    /// Its number among the others.
+    Other(u64),
+}
+
+#[derive(Clone)]
 pub enum Undo {
     String {
         was: Option<Blob>,
@@ -62,7 +78,9 @@ pub struct Chain(u64);
 
 #[derive(Default)]
 pub struct UndoLog {
-    entries: VecDeque<UndoRecord>,
+    entries: VecDeque<Entry>,
+    others: VecDeque<Undo>,
+    others_forgotten: u64,
     /// How many have been forgotten, and the highest timestamp of those.
     forgotten: u64,
     highest_forgotten: Timestamp,
@@ -90,10 +108,29 @@ impl UndoLog {
     ) {
         let number = self.forgotten + self.entries.len() as u64 + 1;
         let distance = if self.has(*chain) { (number - chain.0) as u32 } else { 0 };
-        let record = UndoRecord { at, before: *version, key, distance, undo };
-        self.bytes += record.bytes();
-        self.entries.push_back(record);
+        let undo = match undo {
+            Undo::Added { field: None, amount } => Kept::AddedToString(amount),
+            other => self.keep_other(other),
+        };
+        self.bytes += size_of::<Entry>();
+        self.entries.push_back(Entry { at, before: *version, key, distance, undo });
         (*chain, *version) = (Chain(number), at.max(*version));
+    }
+
+    #[inline(never)]
+    fn keep_other(&mut self, undo: Undo) -> Kept {
+        self.bytes += undo.bytes();
+        self.others.push_back(undo);
+        Kept::Other(self.others_forgotten + self.others.len() as u64 - 1)
+    }
+
+    fn undo_of(&self, entry: &Entry) -> Cow<'_, Undo> {
+        match entry.undo {
+            Kept::AddedToString(amount) => Cow::Owned(Undo::Added { field: None, amount }),
+            Kept::Other(number) => {
+                Cow::Borrowed(&self.others[(number - self.others_forgotten) as usize])
+            }
+        }
     }
 
     /// The entries of a key with this version that may be above `at`, newest first. It ends with `None`
@@ -102,18 +139,18 @@ impl UndoLog {
         &self,
         (chain, version): (Chain, Timestamp),
         at: Timestamp,
-    ) -> impl Iterator<Item = Option<&UndoRecord>> {
+    ) -> impl Iterator<Item = Option<UndoRecord<'_>>> {
         let (mut number, mut highest) = (chain.0, version);
         let mut left = if at < self.highest_forgotten { MAX_DOUBTFUL_ENTRIES } else { usize::MAX };
         std::iter::from_fn(move || {
             (highest > at).then_some(())?;
             let place = number.checked_sub(self.forgotten + 1).filter(|_| left > 0);
             let record = place.map(|place| &self.entries[place as usize]);
-            let record = record.filter(|it| !matches!(it.undo, Undo::Lost));
+            let record = record.filter(|it| !matches!(*self.undo_of(it), Undo::Lost));
             (highest, left) = (record.map_or(at, |it| it.before), left.saturating_sub(1));
             number =
                 record.filter(|it| it.distance > 0).map_or(0, |it| number - u64::from(it.distance));
-            Some(record)
+            Some(record.map(|it| UndoRecord { at: it.at, undo: self.undo_of(it) }))
         })
     }
 
@@ -125,28 +162,33 @@ impl UndoLog {
     /// Drops the oldest entries of all.
     #[inline]
     pub fn forget(&mut self, count: usize) {
-        for record in self.entries.range(..count) {
-            self.bytes -= record.bytes();
-            self.highest_forgotten = self.highest_forgotten.max(record.at);
+        for _ in 0..count {
+            let entry = self.entries.pop_front().expect("so many have been remembered");
+            self.highest_forgotten = self.highest_forgotten.max(entry.at);
+            if let Kept::Other(_) = entry.undo {
+                self.bytes -= self.others.pop_front().expect("it was kept in order").bytes();
+                self.others_forgotten += 1;
+            }
         }
-        self.entries.drain(..count);
+        self.bytes -= count * size_of::<Entry>();
         self.forgotten += count as u64;
         // A burst of writes must not leave its room taken for ever.
         if self.entries.len() < self.entries.capacity() / 8 {
             self.entries.shrink_to(self.entries.capacity() / 4);
+            self.others.shrink_to(2 * self.others.len());
         }
     }
 }
 
-impl UndoRecord {
+impl Undo {
     #[inline]
     pub fn bytes(&self) -> usize {
-        let held = match &self.undo {
+        let held = match self {
             Undo::String { was } | Undo::Field { was, .. } => {
                 was.as_ref().map_or(0, Blob::heap_bytes)
             }
             _ => 0,
         };
-        size_of::<UndoRecord>() + held
+        size_of::<Undo>() + held
     }
 }

@@ -49,6 +49,7 @@ impl Leader {
     /// forgotten them, and a child that is not rebuilt hears of them in no other way. Since they travel
     /// with the intents, the child cannot have one without the other.
     pub fn amend_handover(&mut self, commits: &[(Attempt, Commit)]) {
+        self.stir();
         let Some(owed) = self.splitter.owed.as_mut().filter(|it| !it.is_amended) else {
             return;
         };

@@ -61,6 +61,7 @@ impl Leader {
 
     /// Takes the splits that a later map asks for.
     pub fn order_splits(&mut self, orders: &[SplitOrder]) {
+        self.stir();
         let splitter = &mut self.splitter;
         let is_uncut = |it: &&SplitOrder| !splitter.ownership.has_given_away(it.at);
         splitter.orders = orders.iter().filter(is_uncut).copied().collect();

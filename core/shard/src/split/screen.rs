@@ -79,6 +79,7 @@ impl Leader {
         message: &ToShard,
         now: Instant,
     ) -> bool {
+        self.stir();
         if self.entry_size().is_at_limit() || self.is_held_by_doubt(message) {
             return false;
         }

@@ -23,7 +23,7 @@ use crate::{
     Engine, Leader,
     eval::plan::{Draft, Exit},
     ids::{BatchId, KeyId},
-    keyspace::clocks::{self, Arrival},
+    keyspace::clocks,
     locks::{LockWaiter, Owner, add_receipt_request},
     mvcc::cache::{ReceiptPlace, UnusedId},
     row_keys,
@@ -95,6 +95,11 @@ impl Leader {
             return None;
         }
         let receipt = match id.filter(|_| decide.receipt_at.is_none()) {
+            // A pin that is being made finds later receipts in the undo log.
+            // mutant: pins_at_once/2
+            Some(id) if self.cache.held_since.is_some() => {
+                Some(ReceiptPlace::Key(self.claim_id(id, engine)?))
+            }
             Some(id) => Some(ReceiptPlace::New(self.find_unused(id, engine)?)),
             None => None,
         };
@@ -133,9 +138,7 @@ impl Leader {
             // mutant: gate_at_once
             || !self.gate.is_open()
             // mutant: reservations_at_once
-            || !self.reservations.is_empty()
-            // mutant: pins_at_once
-            || self.cache.held_since.is_some()
+            || !self.reservations.is_empty() && self.reservations.may_hold_back(steps)
             // mutant: restore_at_once
             || self.restoration.shuts_shard(now)
             // mutant: floor_at_once
@@ -206,8 +209,12 @@ impl Leader {
         draft: &mut Draft,
         engine: &mut Engine,
     ) -> Option<()> {
+        self.stir();
         let Leader { cache, locks, range, .. } = self;
         draft.clear();
+        // Unlike an edit, an overlay may do what cannot be undone.
+        // mutant: pins_at_once
+        cache.held_since.is_none().then_some(())?;
         draft.evaluate(steps, *range, cache, engine)?;
         draft.choose_locks(steps, |key, removes| is_indivisible(key, removes, cache, locks));
         Some(())
@@ -216,8 +223,7 @@ impl Leader {
     /// The latest that the wall time can have been when a request came that is only now received.
     #[inline(never)]
     pub(super) fn came_by(&mut self, from: Address, clock: &Clock) -> Option<i64> {
-        Arrival::of_request(from.node, self.node, clock, &self.outbox)
-            .limit(clock, &mut self.outbox)
+        self.arrival_of(from, clock).limit(clock, &mut self.outbox)
     }
 
     /// The ID, if it belongs here, is new and has not been retired.
@@ -231,7 +237,7 @@ impl Leader {
         self.cache.find_unused(id, &row_keys::receipt(slot, id, made_at), engine)
     }
 
-    /// If the Prepare then needs a job, that finds this key and lets it go.
+    /// If the request then needs a job, that finds this key and lets it go.
     #[cold]
     fn claim_id(&mut self, id: &[u8], engine: &mut Engine) -> Option<KeyId> {
         self.find_unused(id, engine).map(|id| self.cache.add_unused(&id))

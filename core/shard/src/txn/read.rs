@@ -25,6 +25,7 @@ use crate::{
     Leader,
     context::context,
     eval::plan::{Limits, Plan, RequestOutputs},
+    ids::RoundId,
     keyspace::{
         clocks::{Arrival, Arrived, expiry_times},
         expiry, lifetimes,
@@ -48,7 +49,7 @@ impl Leader {
                 request.pass = ReadPass::Second;
                 (Arrival::By(time.saturating_add(1)), Some(time))
             }
-            _ => (Arrival::of_request(request.from.node, self.node, clock, &self.outbox), None),
+            _ => (self.arrival_of(request.from, clock), None),
         };
         let mut reader = Reader::new(request, plan, arrival, expired_through);
         if self.is_too_busy_to_read() {
@@ -60,13 +61,21 @@ impl Leader {
         }
         self.counters.reads += 1;
         // Asked for now, so that it is over by the time that any intents have been explained.
-        if reader.request.required_ack().is_none() && reader.request.pass != ReadPass::Second {
-            // mutant: confirm_leader
-            reader.round = self.outbox.ask_for_round();
-        }
+        reader.round = self.round_for_read(&reader.request);
         self.serve(reader, clock);
     }
 
+    /// The round that is to show that this leader still leads, if the read needs one.
+    #[inline]
+    pub(super) fn round_for_read(&mut self, request: &ReadRequest) -> RoundId {
+        // mutant: confirm_leader
+        if request.required_ack().is_none() && request.pass != ReadPass::Second {
+            return self.round_for_request();
+        }
+        RoundId::NONE
+    }
+
+    #[inline]
     pub(super) fn is_too_busy_to_read(&self) -> bool {
         // mutant: cap_reads
         self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked

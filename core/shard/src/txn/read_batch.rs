@@ -2,24 +2,25 @@
 //!
 //! A batch raises the clock, asks for a round and covers its timestamp once for all of its members.
 //! A member whose keys are at hand and settled is answered with no plan, and pins nothing. Any other
-//! becomes an ordinary [read](super::read), so it holds up none of the rest.
+//! is answered by itself, so it holds up none of the rest. A single read needs no plan either, unless it must
+//! wait for an intent or a load, or is not simple. It then becomes a [reader](super::read).
 
 use tallyport_model::{
-    Address, Clock, Timestamp,
+    Address, Clock, Instant, Timestamp,
     activity::Action,
     coverage,
     cpu_cost::CpuCost,
     protocol::ReadPass,
     read_batch::Member,
-    records::{BatchDone, List, ReadBatch},
-    step::{OpRef, OutputRef, OutputsRef, StepRef, StepsRef, UnixMillis},
+    records::{BatchDone, List, Read, ReadBatch, ReadDone, ToShardRef},
+    step::{Lifetimes, OpRef, OutputRef, OutputsRef, StepRef, StepsRef, Traits, UnixMillis},
 };
 
 use super::{at_once::enter, readers::ReadRequest};
 use crate::{
     Engine, Leader,
-    eval::basic::View,
-    ids::RoundId,
+    eval::{basic::View, plan::Draft},
+    ids::{BatchId, RoundId},
     keyspace::clocks,
     mvcc::{
         fields::{Fields, MAX_PACKED_FIELDS},
@@ -39,7 +40,7 @@ pub struct Answers {
     outputs: Vec<u8>,
 }
 
-/// When a batch takes place, and what it has found so far.
+/// When a batch or a single read takes place, and what it has found so far.
 struct Reading {
     at: Timestamp,
     /// The leader's clock, which is above all that is known of any intent.
@@ -49,6 +50,31 @@ struct Reading {
     expired: Option<UnixMillis>,
     /// How many more bytes of values it may return.
     room: usize,
+    /// For a single read: the newest commit on its keys, and the batch that makes them all certain.
+    newest: Timestamp,
+    certain_after: BatchId,
+}
+
+impl Reading {
+    #[inline(always)]
+    fn new(
+        at: Timestamp,
+        position: Timestamp,
+        came_by: Option<UnixMillis>,
+        room: usize,
+    ) -> Reading {
+        let (newest, certain_after) = (Timestamp(0), BatchId::NONE);
+        Reading { at, position, came_by, expired: None, room, newest, certain_after }
+    }
+}
+
+impl Answers {
+    #[inline]
+    fn clear(&mut self) {
+        self.members.clear();
+        self.outputs.clear();
+        self.outputs.shrink_to(SPARE_BYTES);
+    }
 }
 
 impl Leader {
@@ -60,6 +86,15 @@ impl Leader {
         engine: &mut Engine,
         clock: &mut Clock,
     ) {
+        // If it needs a round in any case, it waits for that first, and can then read keys that have lifetimes.
+        let (may_expire, bytes) =
+            (self.cache.expiry_index.may_have_rows(), batch.steps.as_bytes().len());
+        if may_expire
+            && batch.confirmation.required_ack().is_none()
+            && self.hold(from, &ToShardRef::ReadBatch(*batch), bytes, clock)
+        {
+            return;
+        }
         let request_id = batch.request_id;
         let _activity = enter(Action::Read, request_id.to_attempt(), batch.steps, None);
         let (at, now) = (request_id.issued_at, clock.now());
@@ -68,10 +103,9 @@ impl Leader {
         let position = clock.issue();
         // mutant: batch_notes_read
         self.outbox.note_read(position);
-        let is_open = !self.is_too_busy_to_read() && !self.restoration.shuts_shard(now);
-        let may_expire = self.cache.expiry_index.may_have_rows();
+        let is_open = self.is_open_to_reads(now);
         let came_by = may_expire.then(|| self.came_by(from, clock)).flatten();
-        let mut reading = Reading { at, position, came_by, expired: None, room: self.tuning.large };
+        let mut reading = Reading::new(at, position, came_by, self.tuning.large);
 
         let (mut steps, mut count) = (batch.steps.iter(), 0);
         for member in batch.members.iter() {
@@ -79,8 +113,8 @@ impl Leader {
             let mut is_answered = is_open && !self.turn_budget.is_spent(&mut self.cache.cost, now);
             let mut left = member.steps;
             while let Some(step) = (left > 0).then(|| steps.next()).flatten() {
-                is_answered =
-                    is_answered && self.read_settled(step, &mut reading, engine, clock).is_some();
+                is_answered = is_answered
+                    && self.read_settled::<true>(step, &mut reading, engine, clock).is_some();
                 left -= 1;
             }
             if is_answered && left == 0 {
@@ -94,7 +128,7 @@ impl Leader {
             reading.room = before.1;
             if left == 0 {
                 let own = &own[..own.len() - steps.as_bytes().len()];
-                self.read_apart(from, batch, member, own, clock);
+                self.read_apart(from, batch, (member, own), engine, clock);
             }
         }
         if self.answers.members.is_empty() {
@@ -105,7 +139,7 @@ impl Leader {
         let round = match required_ack {
             Some(_) => RoundId::NONE,
             // mutant: batch_round
-            None => self.outbox.ask_for_round(),
+            None => self.round_for_request(),
         };
         // mutant: batch_bound
         let covered_in = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
@@ -115,9 +149,7 @@ impl Leader {
             (List::of(&answers.members), OutputsRef::from_parts(&answers.outputs, count));
         let done = BatchDone { request_id, expired, required_ack, members, outputs };
         self.outbox.after_round(round, covered_in).push(from, &done);
-        answers.members.clear();
-        answers.outputs.clear();
-        answers.outputs.shrink_to(SPARE_BYTES);
+        answers.clear();
     }
 
     #[cold]
@@ -125,8 +157,8 @@ impl Leader {
         &mut self,
         from: Address,
         batch: &ReadBatch,
-        member: Member,
-        steps: &[u8],
+        (member, steps): (Member, &[u8]),
+        engine: &mut Engine,
         clock: &mut Clock,
     ) {
         coverage::reached("a read leaves its batch at the shard");
@@ -139,16 +171,102 @@ impl Leader {
             confirmation: batch.confirmation,
             deadline: member.time_left.deadline(clock.now()),
         };
-        let steps = StepsRef::from_checked(steps);
-        if row_keys::can_hold_all(steps, None, self.range) {
+        self.read_singly(request, StepsRef::from_checked(steps), engine, clock);
+    }
+
+    #[inline(never)]
+    pub(crate) fn receive_read(
+        &mut self,
+        from: Address,
+        read: &Read,
+        engine: &mut Engine,
+        clock: &mut Clock,
+    ) {
+        let Read { request_id, at, pass, large, confirmation, time_left, steps } = *read;
+        let deadline = time_left.deadline(clock.now());
+        let request = ReadRequest { from, request_id, at, pass, large, confirmation, deadline };
+        self.read_singly(request, steps, engine, clock);
+        self.answers.clear();
+    }
+
+    #[inline(never)]
+    fn read_singly(
+        &mut self,
+        request: ReadRequest,
+        steps: StepsRef,
+        engine: &mut Engine,
+        clock: &mut Clock,
+    ) {
+        let start = self.answers.outputs.len();
+        let is_answered = self.read_at_once(request, steps, engine, clock).is_some();
+        self.answers.outputs.truncate(start);
+        if !is_answered && row_keys::can_hold_all(steps, None, self.range) {
             self.read_in_order(request, steps.to_vec(), clock);
         }
     }
 
-    /// Runs a step, unless its key may soon expire, has changed since the batch's timestamp, or needs
-    /// anything to be waited for: a load, the log, or an intent that could commit at or below its position.
-    #[inline]
-    fn read_settled(
+    /// Answers a single read as a [reader](super::read) would be answered, unless it needs one.
+    #[inline(always)]
+    fn read_at_once(
+        &mut self,
+        mut request: ReadRequest,
+        steps: StepsRef,
+        engine: &mut Engine,
+        clock: &mut Clock,
+    ) -> Option<()> {
+        let (ReadRequest { from, request_id, pass, .. }, now) = (request, clock.now());
+        // mutant: read_below_unlogged/7
+        let is_plain = matches!(pass, ReadPass::Alone | ReadPass::First | ReadPass::Second)
+            && !steps.has(Traits::NOT_SIMPLE_READ)
+            && Draft::suits(steps)
+            && !self.readers.contains(&request_id)
+            && self.is_open_to_reads(now)
+            && !self.turn_budget.is_spent(&mut self.cache.cost, now);
+        is_plain.then_some(())?;
+        let _activity = enter(Action::Read, request_id.to_attempt(), steps, None);
+        let came_by = match pass {
+            _ if !self.cache.expiry_index.may_have_rows() => None,
+            // A second pass must not need a round, and its first has seen to the time.
+            ReadPass::Second => Some(clock.wall_limit()),
+            _ => self.came_by(from, clock),
+        };
+        let position = request.begin_pass(clock, &mut self.outbox);
+        let (at, start) = (request.at, self.answers.outputs.len());
+        let mut reading = Reading::new(at, position, came_by, self.tuning.large);
+        steps
+            .iter()
+            .try_for_each(|step| self.read_settled::<false>(step, &mut reading, engine, clock))?;
+        let newest = match pass {
+            ReadPass::Alone if reading.newest > at => return None,
+            ReadPass::Second => reading.newest.min(at),
+            _ => reading.newest,
+        };
+
+        CpuCost::ShardAttempt.count();
+        self.counters.reads += 1;
+        let round = self.round_for_read(&request);
+        // mutant: hold_reads/2
+        let batch =
+            self.txn_records.cover(at, &self.tuning, &mut self.outbox).max(reading.certain_after);
+        let expired = reading.expired.map(|time| clocks::if_credible(time, clock));
+        let outputs = Some(OutputsRef::from_parts(&self.answers.outputs[start..], steps.len()));
+        // mutant: ack_reported/2
+        let (lifetimes, required_ack) =
+            (Lifetimes { soonest: None, expired }, request.required_ack());
+        let done = ReadDone { request_id, at, newest, lifetimes, required_ack, outputs };
+        self.outbox.after_round(round, batch).push(from, &done);
+        Some(())
+    }
+
+    #[inline(always)]
+    fn is_open_to_reads(&self, now: Instant) -> bool {
+        !self.is_too_busy_to_read() && !self.restoration.shuts_shard(now)
+    }
+
+    /// Runs a step, unless its key may soon expire, or needs a load or news of an intent that could commit at
+    /// or below its position. In a batch, the key must also be certain and have no later commit.
+    #[inline(always)]
+    fn read_settled<const IS_BATCH: bool>(
         &mut self,
         step: StepRef,
         reading: &mut Reading,
@@ -169,18 +287,27 @@ impl Leader {
         let is_settled = is_loaded
             // mutant: batch_expiry
             && key.meta.expires.is_none_or(|it| clocks::outlives_request(it.get(), came_by, clock))
-            // mutant: batch_sees_newest
-            && key.version <= at
             // mutant: batch_waits_for_log
-            && self.outbox.has_committed(key.certain_after)
+            && (!IS_BATCH || self.outbox.has_committed(key.certain_after))
             // mutant: batch_meets_intents
             && !self.locks.blocks_reader(id, step.field(), position);
         is_settled.then_some(())?;
+        // mutant: batch_sees_newest
+        let then = match key.version > at {
+            true if IS_BATCH => return None,
+            true => Some(self.cache.rewind(id, at).filter(|then| then.meta == key.meta)?),
+            false => None,
+        };
+        if !IS_BATCH {
+            reading.newest = reading.newest.max(key.version);
+            reading.certain_after = reading.certain_after.max(key.certain_after);
+        }
         CpuCost::Step.count();
-        let output = View { key, overlay: None }.look(op);
+        let output = View { key, overlay: then.as_ref() }.look(op);
         let (outputs, room) = (&mut self.answers.outputs, &mut reading.room);
         let bytes = match output.unwrap_or_else(|reason| Some(OutputRef::Failed(reason))) {
             Some(output) => put(output, room, outputs)?,
+            None if then.is_some() => return None,
             None => put_tree(&key.fields, room, outputs)?,
         };
         self.cache.cost.charge(1, bytes);

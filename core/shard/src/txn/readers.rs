@@ -18,11 +18,12 @@ use crate::{
     },
     locks::{LockId, LockTable, Mode},
     mvcc::{cache::Cache, header::Value},
-    outbox::Letter,
+    outbox::{Letter, Outbox},
     row_keys::Space,
     wait::Wait,
 };
 
+#[derive(Clone, Copy)]
 pub struct ReadRequest {
     pub from: Address,
     pub request_id: RequestId,
@@ -37,6 +38,25 @@ impl ReadRequest {
     /// The ack for which the coordinator will wait, in place of a round here.
     pub(super) fn required_ack(&self) -> Option<LeaderAck> {
         self.confirmation.required_ack()
+    }
+
+    /// Raises the clock. The read must wait for the intents that could commit at or below what this returns.
+    #[inline]
+    pub(super) fn begin_pass(&mut self, clock: &mut Clock, outbox: &mut Outbox) -> Timestamp {
+        // mutant: read_raises_clock
+        clock.observe(self.at);
+        if matches!(self.pass, ReadPass::Alone | ReadPass::GuardCheck) {
+            self.at = clock.reading();
+        }
+        let position = match self.pass {
+            // mutant: second_pass_intents
+            ReadPass::Second | ReadPass::Expiring(_) => self.at,
+            ReadPass::GuardCheck => Timestamp(0),
+            // mutant: late_intents_count
+            ReadPass::Alone | ReadPass::First => clock.issue(),
+        };
+        outbox.note_read(position);
+        position
     }
 }
 
@@ -139,19 +159,7 @@ impl Readers {
         clock: &mut Clock,
         ctx: &mut TxnContext,
     ) -> Result<(), Refusal> {
-        // mutant: read_raises_clock
-        clock.observe(reader.request.at);
-        if matches!(reader.request.pass, ReadPass::Alone | ReadPass::GuardCheck) {
-            reader.request.at = clock.reading();
-        }
-        let position = match reader.request.pass {
-            // mutant: second_pass_intents
-            ReadPass::Second | ReadPass::Expiring(_) => reader.request.at,
-            ReadPass::GuardCheck => Timestamp(0),
-            // mutant: late_intents_count
-            ReadPass::Alone | ReadPass::First => clock.issue(),
-        };
-        ctx.outbox.note_read(position);
+        let position = reader.request.begin_pass(clock, ctx.outbox);
         reader.plan.keys().for_each(|key| ctx.locks.inflate(key));
         if keyspace_ops(&reader.plan.steps).next().is_some() {
             intents.values().flat_map(|it| it.data_keys()).for_each(|&key| ctx.locks.inflate(key));

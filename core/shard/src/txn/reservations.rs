@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_model::{
     Address, Blob, Clock, Instant, Slot, coverage,
     protocol::{Attempt, Refusal, ToCoordinator},
-    step::{Claimant, KeyspaceOp, Op, Reservation, Step},
+    step::{Claimant, KeyspaceOp, Op, Reservation, Step, StepRef, StepsRef},
 };
 
 use super::{context::txn_context, readers::ReadRequest};
@@ -184,6 +184,13 @@ impl Reservations {
     fn claimant_of(&self, attempt: Attempt) -> Option<Claimant> {
         let mut leaving = self.queues.iter().flat_map(|queue| &queue.leaving);
         leaving.find(|(_, other)| *other == attempt).map(|&(claimant, _)| claimant)
+    }
+
+    /// If not, [`Reservations::hold_back`] would let these steps go on.
+    #[cold]
+    pub fn may_hold_back(&self, steps: StepsRef) -> bool {
+        let mut writes = steps.iter().filter(|step| step.writes()).map(StepRef::to_step);
+        writes.any(|step| self.queues.iter().any(|queue| queue.is_written_by(&step)))
     }
 
     /// Whether a job must wait. If so, it will be woken once.
@@ -356,6 +363,7 @@ impl Leader {
         mut steps: Vec<Step>,
         clock: &mut Clock,
     ) {
+        self.stir();
         let wanted = take_reservations(&mut steps);
         let Some(&(_, Reservation { claimant, lease_millis, .. })) = wanted.first() else {
             return self.read(request, steps, clock);

@@ -95,6 +95,7 @@ impl Leader {
         engine: Option<&mut Engine>,
         clock: &mut Clock,
     ) {
+        self.stir();
         let (attempt, mut commit) = (intent.holder.owner.attempt, Some(commit));
         if let Some(engine) = engine.filter(|_| intent.flat.edits.is_empty()) {
             let id = intent.flat.receipt.map(|id| &*self.cache[id].name);
@@ -229,6 +230,7 @@ impl Leader {
     /// Takes a commit that a recovery has found for this rebuilt shard. An anchor that has lost its
     /// record gets a copy, so that it does not contradict the shard that has the receipt.
     pub fn replay_commit(&mut self, attempt: Attempt, commit: Commit, clock: &mut Clock) {
+        self.stir();
         if self.intents.contains(&attempt) {
             self.finish_commit(attempt, commit, clock);
             self.wake_waiters(clock);

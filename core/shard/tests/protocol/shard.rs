@@ -126,6 +126,7 @@ impl Shard {
             leader.loaded(load, rows, &mut self.clock).expect("rows decode");
         }
         leader.note_voters(self.stopped_voter.into_iter(), now);
+        leader.release_held(&mut |_| None, &mut self.clock);
         if leader.deadline().is_some_and(|due| due <= now) {
             leader.tick(&mut self.clock);
         }

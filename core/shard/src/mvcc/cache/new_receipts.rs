@@ -163,7 +163,7 @@ impl Cache {
         stamp: Stamp,
         outbox: &mut Outbox,
     ) {
-        let encoded = Blob::new(outbox.encode_with(|out| write(receipt, out)));
+        let encoded = Blob::new(outbox.encode_with(|out| write_receipt(receipt, out)));
         match place {
             ReceiptPlace::Key(key) => self.commit_receipt(key, encoded, stamp, outbox),
             ReceiptPlace::New(id) => {
@@ -190,7 +190,7 @@ impl Cache {
 
 /// Writes a receipt as serde would, which the commonest need not wait for.
 #[inline]
-fn write(receipt: &Receipt, out: &mut Vec<u8>) {
+pub fn write_receipt(receipt: &Receipt, out: &mut Vec<u8>) {
     #[inline(never)]
     fn write_any(receipt: &Receipt, out: &mut Vec<u8>) {
         codec::encode_into(receipt, out);
@@ -217,7 +217,7 @@ mod tests {
             let receipt =
                 Receipt { fingerprint: 513, outcome: Outcome::Committed { outputs, memo } };
             let mut row = Vec::new();
-            write(&receipt, &mut row);
+            write_receipt(&receipt, &mut row);
             assert_eq!(row, codec::encode(&receipt));
         }
     }

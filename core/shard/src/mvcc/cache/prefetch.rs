@@ -5,32 +5,40 @@
 //! one for each load, let it. They change nothing, so no answer can depend on them.
 
 use smallvec::SmallVec;
-use tallyport_model::{
-    records::ToShardRef,
-    step::{StepRef, Traits},
-};
+use tallyport_model::{protocol::Attempt, records::ToShardRef, step::Traits};
 
 use super::{Cache, index::NameHash};
 use crate::{Leader, ids::KeyId};
 
 /// More keys than this would not all stay in the nearest cache until they were used.
 const MOST_KEYS: usize = 48;
+
 /// Keys that are about to be used, on any of a worker's shards.
 #[derive(Default)]
-pub struct Prefetch<'a> {
-    /// Each with whether its fields will be used too.
-    keys: SmallVec<[(&'a Cache, NameHash, bool); MOST_KEYS]>,
-    /// Those that have been found, or that an intent has pinned.
-    found: SmallVec<[(&'a Cache, KeyId, bool); MOST_KEYS]>,
+pub struct Prefetch<'a>(SmallVec<[Wanted<'a>; MOST_KEYS]>);
+
+#[derive(Clone, Copy)]
+struct Wanted<'a> {
+    cache: &'a Cache,
+    key: Known,
+    uses_fields: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Known {
+    ByHash(NameHash),
+    ById(KeyId),
 }
 
 impl<'a> Prefetch<'a> {
     /// Whether it takes no more keys.
+    #[inline]
     pub fn is_full(&self) -> bool {
-        self.keys.len() + self.found.len() == MOST_KEYS
+        self.0.len() == MOST_KEYS
     }
 
     /// Adds the first keys of a message that this leader is about to receive.
+    #[inline]
     pub fn add_message(&mut self, leader: &'a Leader, message: &ToShardRef) {
         let steps = match message {
             ToShardRef::Prepare(prepare) => prepare.steps,
@@ -42,49 +50,60 @@ impl<'a> Prefetch<'a> {
                 }
                 decide.steps
             }
-            ToShardRef::Resolve(it) if let Some(intent) = leader.intents.get(&it.attempt) => {
-                let room = MOST_KEYS - self.keys.len() - self.found.len();
-                for &id in intent.prefetch().iter().take(room) {
-                    leader.cache.keys.prefetch(id);
-                    self.found.push((&leader.cache, id, true));
-                }
-                return;
-            }
+            ToShardRef::Resolve(it) => return self.add_intent(leader, &it.attempt),
             _ => return,
         };
-        let mut last: Option<StepRef> = None;
-        for step in steps.iter().take(MOST_KEYS) {
+        let (cache, uses_fields, mut last) = (&leader.cache, steps.has(Traits::FIELDS), None);
+        for step in steps {
             // Keys in one slot with one length are nearly always the same, and a wrong guess does no harm.
-            let looks = |it: StepRef| (it.slot(), it.key().len());
-            if last.replace(step).is_none_or(|last| looks(last) != looks(step)) {
-                self.add_key(
-                    leader,
-                    step.key(),
-                    step.field().is_some() || steps.has(Traits::FIELDS),
-                );
+            let looks = Some((step.slot(), step.key().len()));
+            if std::mem::replace(&mut last, looks) != looks {
+                let hash = NameHash::of(step.key());
+                cache.data.prefetch(hash);
+                let uses_fields = uses_fields || step.field().is_some();
+                if !self.add(Wanted { cache, key: Known::ByHash(hash), uses_fields }) {
+                    return;
+                }
             }
         }
     }
 
-    /// Adds one key.
-    #[inline]
-    pub fn add_key(&mut self, leader: &'a Leader, name: &[u8], uses_fields: bool) {
-        if !self.is_full() {
-            let hash = NameHash::of(name);
-            leader.cache.data.prefetch(hash);
-            self.keys.push((&leader.cache, hash, uses_fields));
+    #[inline(always)]
+    fn add_intent(&mut self, leader: &'a Leader, attempt: &Attempt) {
+        let (cache, Some(intent)) = (&leader.cache, leader.intents.get(attempt)) else { return };
+        for &id in intent.prefetch() {
+            cache.keys.prefetch(id);
+            if !self.add(Wanted { cache, key: Known::ById(id), uses_fields: true }) {
+                return;
+            }
         }
+    }
+
+    #[inline(always)]
+    fn add(&mut self, wanted: Wanted<'a>) -> bool {
+        let has_room = !self.is_full();
+        if has_room {
+            self.0.push(wanted);
+        }
+        has_room
     }
 
     /// Fetches each key that its leader has in memory, and the fields that will be used.
     pub fn run(&mut self) {
-        for &(cache, hash, uses_fields) in &self.keys {
-            let Some(id) = cache.data.find(hash, |_| true) else { continue };
-            cache.keys.prefetch(id);
-            self.found.push((cache, id, uses_fields));
+        // The loads for one key have nothing to overlap with.
+        let keys @ [_, _, ..] = &mut self.0[..] else { return };
+        for Wanted { cache, key, .. } in keys.iter_mut() {
+            if let Known::ByHash(hash) = *key
+                && let Some(id) = cache.data.find(hash, |_| true)
+            {
+                cache.keys.prefetch(id);
+                *key = Known::ById(id);
+            }
         }
-        for &(cache, id, uses_fields) in &self.found {
-            if uses_fields && let Some(packed) = cache[id].fields.packed() {
+        for wanted in keys.iter() {
+            if let Wanted { cache, key: Known::ById(id), uses_fields: true } = *wanted
+                && let Some(packed) = cache[id].fields.packed()
+            {
                 packed.prefetch();
             }
         }

@@ -81,7 +81,7 @@ impl<'a> Edits<'a> {
     }
 
     #[inline(always)]
-    fn value(self, start: u32, end: u32) -> &'a [u8] {
+    pub fn value(self, start: u32, end: u32) -> &'a [u8] {
         &self.steps[start as usize..end as usize]
     }
 }

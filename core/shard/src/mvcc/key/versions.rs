@@ -26,7 +26,7 @@ impl Key {
         for past in undo_log.walk((self.past, self.version), at) {
             // mutant: history_ends
             let past = past?;
-            cost.charge(1, past.bytes());
+            cost.charge(1, past.undo.bytes());
             if past.at > at {
                 overlay.undo(self, &past.undo);
             }
@@ -43,13 +43,13 @@ impl Key {
         cost: &Cost,
     ) -> bool {
         let mut earlier_entries = 0;
-        let mut is_later_write = |past: &UndoRecord| {
+        let mut is_later_write = |past: UndoRecord| {
             cost.charge(1, 0);
             if earlier_entries > 0 {
                 earlier_entries -= 1;
                 return false;
             }
-            match &past.undo {
+            match &*past.undo {
                 _ if past.at <= since => false,
                 Undo::Told { time: theirs, entries } => {
                     // mutant: timed_write_heeds_later_time

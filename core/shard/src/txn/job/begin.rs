@@ -11,8 +11,8 @@ use tallyport_model::{
 use super::{Job, Prepare, Requester, Task};
 use crate::{
     Engine, Leader,
-    eval::plan::Plan,
-    keyspace::{clocks::Arrival, steps::keyspace_ops},
+    eval::plan::{Draft, Plan},
+    keyspace::steps::keyspace_ops,
     locks::Owner,
     outbox::Letter,
     row_keys,
@@ -41,9 +41,12 @@ impl Leader {
         if self.jobs.contains(&attempt) {
             return;
         }
-        if self
-            .with_draft(|it, draft| it.prepare_at_once(from, prepare, draft, engine, clock))
-            .is_none()
+        let outcome = self.with_draft(|it, draft| {
+            it.prepare_at_once(from, prepare, draft, engine, clock).ok_or(draft.soonest.is_some())
+        });
+        let bytes = prepare.steps.as_bytes().len();
+        if let Err(needs_time) = outcome
+            && !(needs_time && self.hold(from, &ToShardRef::Prepare(*prepare), bytes, clock))
         {
             self.begin_prepare(from, prepare, clock);
         }
@@ -51,6 +54,7 @@ impl Leader {
 
     #[cold]
     fn begin_prepare(&mut self, from: Address, prepare: &records::Prepare, clock: &mut Clock) {
+        self.stir();
         let &records::Prepare { txn_meta, participant, time_left, id, steps, .. } = prepare;
         if !row_keys::can_hold_all(steps, id, self.range) {
             return;
@@ -80,10 +84,13 @@ impl Leader {
         if self.jobs.contains(&attempt) {
             return;
         }
-        if self
-            .with_draft(|it, draft| it.decide_at_once(from, decide, draft, engine, clock))
-            .is_none()
-        {
+        let outcome = self.with_draft(|it, draft| {
+            it.decide_at_once(from, decide, draft, engine, clock).ok_or(draft.soonest.is_some())
+        });
+        let bytes = decide.steps.as_bytes().len() + decide.outputs.as_bytes().len();
+        let Err(may_expire) = outcome else { return };
+        let needs_time = may_expire || self.history.is_recording() && Draft::suits(decide.steps);
+        if !(needs_time && self.hold(from, &ToShardRef::Decide(*decide), bytes, clock)) {
             self.begin_decide(from, decide, clock);
         }
     }
@@ -98,6 +105,7 @@ impl Leader {
 
     #[cold]
     fn begin_decide(&mut self, from: Address, decide: &records::Decide, clock: &mut Clock) {
+        self.stir();
         let id = decide.idempotency_key.map(|key| key.id);
         let own_id = id.filter(|_| decide.receipt_at.is_none());
         if !id.is_none_or(row_keys::can_name)
@@ -169,7 +177,7 @@ impl Leader {
             return plan.finish(&mut self.cache);
         }
         clock.observe(attempt.start_ts);
-        let arrival = Arrival::of_request(requester.from.node, self.node, clock, &self.outbox);
+        let arrival = self.arrival_of(requester.from, clock);
         let job = Job::new(requester, attempt, priority, task, plan, arrival, clock);
         if self.is_busy() {
             coverage::reached("a shard is too busy to write");

@@ -45,6 +45,7 @@ impl Leader {
 
     #[inline(never)]
     fn wake_each_lock(&mut self, clock: &mut Clock) {
+        self.stir();
         let mut for_holders = Vec::new();
         loop {
             if let Some(id) = self.locks.take_lock_to_wake() {

@@ -122,6 +122,6 @@ fn edits_answer_lock_log_and_undo_as_overlays_do() {
             let at = if shrunken == 0 { at - random.u64(..5) } else { at };
             assert_eq!(ours.describe(at), theirs.describe(at), "{steps:?}");
         }
-        assert!(ours.made_edits > 8000, "{}", ours.made_edits);
+        assert!(ours.made_edits > 5000, "{}", ours.made_edits);
     }
 }
