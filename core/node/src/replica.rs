@@ -46,13 +46,16 @@ pub(crate) struct Replica {
     leader_state: LeaderState,
     /// Where the shard map wants the group to be.
     assignment: Arc<Assignment>,
+    /// Whether that has a rebuild, and the last term that it knows. Every message asks.
+    has_rebuild: bool,
+    last_known_term: u64,
     /// What arrived between winning an election and being ready to serve, and how many shards each
     /// sender knew of.
     pending: Vec<(Address, u16, ToShard)>,
     /// Set while this leader prepares another replica to take over.
-    outgoing_transfer: Option<OutgoingTransfer>,
+    outgoing_transfer: Option<Box<OutgoingTransfer>>,
     /// Set while this follower prepares to take over.
-    warm_up: Option<WarmUp>,
+    warm_up: Option<Box<WarmUp>>,
     entry_pipelining: Pipelining,
     round_pipelining: Pipelining,
     watchdog: Watchdog,
@@ -69,6 +72,8 @@ impl Replica {
             leader_state: LeaderState::new(group, raft.replica()),
             raft,
             assignment,
+            has_rebuild: false,
+            last_known_term: 0,
             pending: Vec::new(),
             outgoing_transfer: None,
             warm_up: None,
@@ -98,7 +103,7 @@ impl Replica {
     }
 
     /// Names this replica in the log if the thread fails before the scope ends.
-    #[inline]
+    #[inline(always)]
     fn enter(&self) -> Scope {
         activity::enter_replica(self.group, self.raft.committed())
     }
@@ -121,10 +126,12 @@ impl Replica {
         self.leader_state.leader().is_some_and(|leader| leader.is_loading_for(attempt))
     }
 
+    #[inline]
     pub fn shard_leader(&self) -> Option<&shard::Leader> {
         self.leader_state.leader()
     }
 
+    #[inline]
     fn leads_shard(&self) -> bool {
         self.leader_state.leader().is_some()
     }
@@ -143,6 +150,8 @@ impl Replica {
     /// Gives the group its target, unless the group has already moved past our copy of the map: a
     /// leader must not bring back replicas that have been dropped.
     fn apply_assignment(&mut self) {
+        self.has_rebuild = self.assignment.rebuild.is_some();
+        self.last_known_term = self.assignment.last_known_term();
         let target = &self.assignment.target;
         self.raft.set_succession(target);
         self.raft.defer_promotion(self.assignment.defers_promotion);
@@ -186,17 +195,27 @@ impl Replica {
         self.raft.participation() == Participation::Diverged
     }
 
+    #[inline]
     pub fn receive_raft_message(&mut self, from: NodeId, message: replication::Message) {
         let _activity = self.enter();
         // A rebuilt group must overwrite nothing here before the log has been compared with its cut.
-        if self.assignment.knows_term(message.term) {
+        if message.term <= self.last_known_term {
             self.raft.receive(from, message);
         }
     }
 
     /// Gives a completion to the part that asked for it: an inspection, the leader, or else Raft.
+    #[inline]
     pub fn disk_done(&mut self, replica: ReplicaId, done: DiskCompletion, ctx: &mut WorkerContext) {
         let _activity = self.enter();
+        match done {
+            DiskCompletion::Appended { .. } => self.raft.disk_done(replica, done),
+            done => self.engine_done(replica, done, ctx),
+        }
+    }
+
+    #[inline(never)]
+    fn engine_done(&mut self, replica: ReplicaId, done: DiskCompletion, ctx: &mut WorkerContext) {
         match done {
             done if replica == self.id() && self.is_for_inspector(&done) => {
                 self.continue_inspection(done, ctx);
@@ -218,6 +237,7 @@ impl Replica {
     }
 
     /// As [`Replica::serve`], for a flat message.
+    #[inline]
     pub fn serve_ref(
         &mut self,
         from: Address,
@@ -229,11 +249,22 @@ impl Replica {
         let is_leading =
             self.leads_shard() && !self.awaits_survivors() && self.can_date_commits(ctx);
         if !is_leading || self.raft.is_full() {
-            return self.serve(from, shards, (*request).to_owned(), ctx);
+            return self.serve_copy(from, shards, request, ctx);
         }
         let _activity = self.enter();
         self.note_caller(from);
         self.give_to_leader(from, shards, request, ctx, quick_load);
+    }
+
+    #[cold]
+    fn serve_copy(
+        &mut self,
+        from: Address,
+        shards: u16,
+        request: &ToShardRef,
+        ctx: &mut WorkerContext,
+    ) {
+        self.serve(from, shards, (*request).to_owned(), ctx);
     }
 
     #[inline(never)]
@@ -317,10 +348,14 @@ impl Replica {
 
     /// A node that has just started, or whose wall clock has just jumped, must first hear the
     /// time from a peer. A shard that needs no other machine does not wait for one.
+    #[inline]
     fn can_date_commits(&self, ctx: &WorkerContext) -> bool {
-        let clock = &ctx.router.clock;
-        clock.has_witness()
-            || clock.witnesses().are_all_on_this_machine()
+        ctx.router.clock.has_witness() || self.needs_no_witness(ctx)
+    }
+
+    #[cold]
+    fn needs_no_witness(&self, ctx: &WorkerContext) -> bool {
+        ctx.router.clock.witnesses().are_all_on_this_machine()
             || self.raft.report().membership.voters == [self.id()]
     }
 
@@ -340,8 +375,32 @@ impl Replica {
             self.raft.checkpoint_now();
         }
         self.route_raft_effects(ctx);
+        if self.is_changing_hands() {
+            self.change_hands(ctx);
+        }
+        if self.leads_shard() {
+            self.tend_leader(ctx);
+        }
+        if !self.pending.is_empty() {
+            self.serve_pending(ctx);
+        }
+    }
 
-        // Take any succession, leader transfer or recovery one step on.
+    /// Whether a succession, a leader transfer, a split or a recovery is under way.
+    #[inline]
+    fn is_changing_hands(&self) -> bool {
+        self.leader_state.is_child()
+            || self.leader_state.is_waiting()
+            || self.raft.transferee().is_some()
+            || self.outgoing_transfer.is_some()
+            || self.warm_up.is_some()
+            || self.has_rebuild
+            || self.held_inspection.is_some()
+    }
+
+    /// Takes each of those one step on.
+    #[cold]
+    fn change_hands(&mut self, ctx: &mut WorkerContext) {
         let is_replicated = |child: &mut tallyport_shard::Child| {
             let RaftReport { membership, caught_up, stored, .. } = self.raft.report();
             // A voter that counts as caught up can lack the last two heartbeats' entries.
@@ -355,8 +414,12 @@ impl Replica {
         self.warm_up(ctx);
         self.replay_recovered_commits(ctx);
         self.begin_inspection_if_due(ctx);
+    }
 
-        // Run the leader's timers, and then serve what has waited for the election.
+    /// Tells the leader how its group stands, and runs its timers.
+    #[inline(never)]
+    fn tend_leader(&mut self, ctx: &mut WorkerContext) {
+        let now = ctx.router.now();
         self.leader_state.note_voters(self.raft.reach_of_voters(), now);
         if let Some(leader) = self.leader_state.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
@@ -370,8 +433,13 @@ impl Replica {
                 leader.tick(&mut ctx.router.clock);
             }
         }
+    }
+
+    /// Serves what has waited for the election, once that is over.
+    #[cold]
+    fn serve_pending(&mut self, ctx: &mut WorkerContext) {
         let is_serving = self.leader_state.is_serving() && !self.leader_state.is_child();
-        if !self.pending.is_empty() && (is_serving || !self.expects_to_lead()) {
+        if is_serving || !self.expects_to_lead() {
             coverage::reached("messages waited for a new leader");
             for (from, shards, message) in std::mem::take(&mut self.pending) {
                 self.serve(from, shards, message, ctx);
@@ -379,17 +447,25 @@ impl Replica {
         }
     }
 
+    #[inline]
     pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
-        let _activity = self.enter();
-        self.leader_state.route_effects(ctx, quick_load);
+        if self.leader_state.has_effects() {
+            let _activity = self.enter();
+            self.leader_state.route_effects(ctx, quick_load);
+        }
     }
 
     /// The end of a turn: makes one log entry and one ReadIndex round of all that it did.
+    #[inline]
     pub fn flush(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
-        let _activity = self.enter();
-        if !self.leader_state.is_serving() {
-            return;
+        if self.leader_state.is_serving() {
+            self.flush_leader(ctx, quick_load);
         }
+    }
+
+    #[inline(never)]
+    fn flush_leader(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
+        let _activity = self.enter();
         let now = ctx.router.now();
         if self.raft.can_propose()
             && self.entry_pipelining.may_begin(self.raft.proposals_in_flight(), now)
@@ -427,16 +503,20 @@ impl Replica {
     }
 
     /// Passes Raft's messages and disk work to the router, and its news to the leader state.
+    #[inline]
     fn route_raft_effects(&mut self, ctx: &mut WorkerContext) {
-        let endpoint = Endpoint::Group(self.group);
+        if self.raft.has_effects() {
+            self.carry_out_raft_effects(ctx);
+        }
+    }
+
+    #[inline(never)]
+    fn carry_out_raft_effects(&mut self, ctx: &mut WorkerContext) {
         let (mut elected, mut deposed) = (false, false);
         let id = self.id();
         for effect in self.raft.effects() {
             match effect {
-                RaftEffect::Send { to, message } => {
-                    let to = Address { node: to, endpoint };
-                    ctx.router.send(endpoint, to, Message::Replication(message));
-                }
+                RaftEffect::Send { to, message } => ctx.router.send_raft(self.group, to, message),
                 RaftEffect::Disk(request) => {
                     ctx.metrics_sampler.note_disk_request(&request, ctx.router.now());
                     ctx.router.emit(Effect::Disk(request));
@@ -485,6 +565,7 @@ impl Replica {
         }
     }
 
+    #[inline]
     pub fn deadline(&self) -> Instant {
         let own = self.leader_state.deadline().or(self.next_warmup_batch());
         own.into_iter().fold(self.raft.deadline(), Instant::min)

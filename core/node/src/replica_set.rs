@@ -24,6 +24,7 @@ use tallyport_model::{
         RecoveredReplica, Site, Stop,
     },
     placement::Role,
+    prefetch,
     protocol::LeaderAck,
     replication, verify,
 };
@@ -119,6 +120,7 @@ impl ReplicaSet {
         }
     }
 
+    #[inline]
     pub fn get(&self, group: GroupId) -> Option<&Replica> {
         self.running.get(&group).map(|slot| &slot.replica)
     }
@@ -127,12 +129,25 @@ impl ReplicaSet {
         self.running.values().map(|slot| &slot.replica)
     }
 
+    /// Starts to fetch a replica that is about to get input. `fetched` has a bit for those that it has fetched.
+    #[inline]
+    pub fn prefetch(&self, group: GroupId, fetched: &mut u64) {
+        if let Some(place) = self.running.place_of(group)
+            && *fetched & 1 << (place % 64) == 0
+        {
+            *fetched |= 1 << (place % 64);
+            self.running.get(&group).into_iter().for_each(|slot| prefetch(&**slot));
+        }
+    }
+
     /// The only way to change a replica, so that the turn visits it afterwards.
+    #[inline]
     pub fn touch(&mut self, group: GroupId) -> Option<&mut Replica> {
         Some(self.running.get_mut(&group)?.touch(group, &mut self.touched))
     }
 
     /// Gives a replica a message of Raft's, whose entries are charged before the next is taken.
+    #[inline]
     pub fn receive_raft_message(
         &mut self,
         group: GroupId,
@@ -534,6 +549,7 @@ impl ReplicaSlot {
     }
 
     /// Runs `work` on the replica, and charges the budget for the change in its log's memory.
+    #[inline(always)]
     fn within_budget(&mut self, budget: &mut LogBudget, work: impl FnOnce(&mut Replica)) {
         budget.constrain(&mut self.replica);
         work(&mut self.replica);

@@ -8,11 +8,12 @@ mod post;
 use std::{collections::VecDeque, time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Address, Clock, Endpoint, Instant, Message, NodeId, Pressure,
+    Address, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure,
     event::Event,
     frame::{Frame, FramePool, Stamp, WorkerId},
     placement::HistoryId,
-    records::{Encode, Outgoing, Recipient, Record},
+    records::{Encode, FlatRaft, Outgoing, Recipient, Record},
+    replication,
     told_time::SentTimes,
     transport::Handling,
     wall_time::Witnesses,
@@ -84,6 +85,7 @@ impl Router {
         }
     }
 
+    #[inline]
     pub fn now(&self) -> Instant {
         self.clock.now()
     }
@@ -106,6 +108,7 @@ impl Router {
         change(&mut self.terms);
     }
 
+    #[inline(never)]
     pub fn send(&mut self, from: Endpoint, to: Address, message: Message) {
         self.post.push(from, to, &message, message.handling());
         self.seal_closed();
@@ -118,7 +121,18 @@ impl Router {
         self.seal_closed();
     }
 
+    /// Sends a message from one replica of a group to another.
+    #[inline]
+    pub fn send_raft(&mut self, group: GroupId, node: NodeId, message: replication::Message) {
+        let endpoint = Endpoint::Group(group);
+        match FlatRaft::of(&message) {
+            Some(flat) => self.send_flat(endpoint, Address { node, endpoint }, &flat),
+            None => self.send(endpoint, Address { node, endpoint }, Message::Replication(message)),
+        }
+    }
+
     /// Sends a message that is a record already.
+    #[inline(always)]
     pub fn send_record(&mut self, from: Endpoint, to: Address, record: &Record) {
         self.post.push(from, to, record, record.handling);
         self.seal_closed();
@@ -238,6 +252,7 @@ impl Router {
         self.event_limiter.end_window_if_due(self.clock.now(), emit);
     }
 
+    #[inline]
     pub fn has_local(&self) -> bool {
         self.post.has_local() || !self.local_frames.is_empty() || !self.local_notes.is_empty()
     }

@@ -62,6 +62,8 @@ pub struct Worker {
     backlog: Backlog,
     /// The frames that have yet to be delivered.
     arrived: Vec<Frame>,
+    /// It is lent to each delivery.
+    waves: Option<Box<waves::Waves>>,
     /// See [`Config::memory`].
     memory: usize,
     /// How much the leaders' caches may hold at present.
@@ -102,6 +104,7 @@ impl Worker {
             pressure_meter: PressureMeter::new(tuning.delay_target),
             backlog: Backlog::default(),
             arrived: Vec::new(),
+            waves: None,
             ctx: WorkerContext {
                 router,
                 coordinator_host,
@@ -124,11 +127,22 @@ impl Worker {
     }
 
     /// Takes one input. It is for the [`Surroundings`] to call within a [turn](Worker::turn).
+    #[inline(always)]
     pub fn handle(&mut self, now: Instant, input: Input) {
-        self.ctx.router.clock.advance(now);
+        let ctx = &mut self.ctx;
+        if now > ctx.router.now() {
+            ctx.router.clock.advance(now);
+        }
         let count = if let Input::Frame(frame) = &input { frame.record_count() } else { 1 };
-        (0..count).for_each(|_| self.pressure_meter.note_input());
-        self.dispatch(input);
+        self.pressure_meter.note_inputs(count as u32);
+        match input {
+            Input::Frame(frame) => self.arrived.push(frame),
+            Input::Request(ticket, request) => {
+                ctx.coordinator_host.submit(ticket, request, &mut ctx.router);
+            }
+            Input::Disk(event) => self.handle_disk_event(event),
+            input => self.dispatch(input),
+        }
     }
 
     /// The buffers from which frames for this worker should be made, and to which its own should
@@ -354,22 +368,19 @@ impl Worker {
         }
     }
 
-    /// Gives an input to the part that it is for.
+    /// Gives one of the rarer inputs to the part that it is for.
+    #[inline(never)]
     fn dispatch(&mut self, input: Input) {
         let ctx = &mut self.ctx;
         let now = ctx.router.now();
         match input {
-            Input::Request(ticket, request) => {
-                ctx.coordinator_host.submit(ticket, request, &mut ctx.router);
-            }
+            Input::Request(..) | Input::Frame(_) | Input::Disk(_) => self.handle(now, input),
             Input::Locate(ticket, key) => {
                 let follows = |shard| self.replica_set.get(shard).and_then(Replica::leader);
                 ctx.coordinator_host.locate(ticket, &key, follows, &mut ctx.router);
             }
             Input::Admin(ticket, request) => ctx.agent().admin(ticket, request, now),
-            Input::Frame(frame) => self.arrived.push(frame),
             Input::Links(news) => self.note_links(news),
-            Input::Disk(event) => self.handle_disk_event(event),
             Input::DiskUsage(usage) => {
                 self.replica_set.set_disk_usage(usage.clone());
                 if let Some(supervisor) = &mut ctx.supervisor {

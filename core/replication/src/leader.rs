@@ -16,7 +16,7 @@ use tallyport_model::{
 };
 
 use self::{peer::Peer, proposals::Proposals, read_index::ReadIndex};
-use crate::{api::Effect, context::Context, raft::Progress};
+use crate::{api::Effect, context::Context, quorum::Votes, raft::Progress};
 
 /// After this many heartbeats without a commit, the group counts as stalled.
 const STALLED_HEARTBEATS: u32 = 3;
@@ -134,6 +134,7 @@ impl Leadership {
                 self.peers.push(Peer::new(id, ctx.age));
             }
         }
+        self.peers.iter_mut().for_each(|peer| peer.votes = Votes::of(&ctx.membership, peer.id));
     }
 
     /// Updates each follower's status. Returns the followers that need a heartbeat, each with the
@@ -175,6 +176,10 @@ impl Leadership {
         verify!(
             !self.is_ready || ctx.committed() >= self.first_index,
             "it serves before it has committed an entry of its own term"
+        );
+        verify!(
+            self.followers(ctx).all(|(peer, progress)| peer.votes == progress.votes),
+            "its peers' votes are out of date"
         );
         self.proposals.verify(ctx)?;
         self.read_index.verify(&self.peers)

@@ -17,6 +17,49 @@ pub(crate) fn is_majority(voters: &[ReplicaId], agree: impl Fn(ReplicaId) -> boo
     2 * voters.iter().filter(|&&id| agree(id)).count() > voters.len()
 }
 
+/// Votes among the voters and among the outgoing ones. A leader counts with these, since it is quicker
+/// than searching the membership's lists.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Votes([u8; 2]);
+
+impl Votes {
+    /// Those that this replica has.
+    pub fn of(membership: &Membership, id: ReplicaId) -> Votes {
+        Votes([&membership.voters, &membership.outgoing].map(|list| list.contains(&id).into()))
+    }
+
+    /// Those that this replica needs from others, to make a quorum.
+    pub fn needed_by(membership: &Membership, id: ReplicaId) -> Votes {
+        let needed = |list: &[ReplicaId]| (list.len() / 2) as u8 + u8::from(!list.contains(&id));
+        let Membership { voters, outgoing, .. } = membership;
+        // mutant: commit_needs_quorum
+        Votes([needed(voters), if outgoing.is_empty() { 0 } else { needed(outgoing) }])
+    }
+
+    /// Whether it is a vote of one who is to stay.
+    #[inline]
+    pub fn stays(self) -> bool {
+        self.0[0] > 0
+    }
+
+    /// What is left of these once those are given.
+    #[inline]
+    pub fn less(self, given: Votes) -> Votes {
+        Votes([0, 1].map(|half| self.0[half].saturating_sub(given.0[half])))
+    }
+
+    #[inline]
+    pub fn more(self, other: Votes) -> Votes {
+        Votes([0, 1].map(|half| self.0[half].saturating_add(other.0[half])))
+    }
+
+    /// Whether these are among the votes that are given.
+    #[inline]
+    pub fn are_met_by(self, given: impl IntoIterator<Item = Votes>) -> bool {
+        given.into_iter().fold(self, Votes::less) == Votes::default()
+    }
+}
+
 /// Every voter, old or new, once.
 pub(crate) fn voters(membership: &Membership) -> impl Iterator<Item = ReplicaId> {
     let leaving = membership.outgoing.iter().filter(|id| !membership.voters.contains(id));

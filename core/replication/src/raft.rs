@@ -14,7 +14,11 @@ mod voting;
 use tallyport_model::{ReplicaId, disk::Membership, replication::Body};
 
 pub(crate) use self::{progress::Progress, voting::Ballot};
-use crate::{api::Tuning, log::Log, quorum};
+use crate::{
+    api::Tuning,
+    log::Log,
+    quorum::{self, Votes},
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -48,6 +52,9 @@ pub(crate) struct Raft {
     votes: Vec<(ReplicaId, bool)>,
     /// On a leader, one for each other member.
     followers: Vec<Progress>,
+    /// On a leader, its own votes, and those that it needs from its followers.
+    own_votes: Votes,
+    pub needed_votes: Votes,
     /// On a leader, no later entry changes the membership.
     pub last_change: u64,
     /// On a leader, the follower that is told to campaign as soon as it has every entry.
@@ -79,6 +86,8 @@ impl Raft {
             members,
             votes: Vec::new(),
             followers: Vec::new(),
+            own_votes: Votes::default(),
+            needed_votes: Votes::default(),
             last_change: 0,
             transferee: None,
             election_ticks: tuning.election_ticks.start,

@@ -119,6 +119,13 @@ impl Frame {
         self.0.len()
     }
 
+    /// The record that was found when so many [bytes were left](Records::bytes_left).
+    #[inline(always)]
+    pub fn record_at(&self, left: usize) -> Record<'_> {
+        let Records(all) = self.records();
+        Records(&all[all.len() - left..]).next().expect("a record was found there")
+    }
+
     /// The memory that it holds.
     pub fn memory(&self) -> usize {
         size_of::<Frame>() + self.0.capacity()
@@ -313,7 +320,7 @@ impl OpenFrame {
 
     /// Adds a message. If that takes it past `most` bytes, it keeps only that message, and returns a
     /// frame of the earlier ones.
-    #[inline]
+    #[inline(always)]
     pub fn push_within(
         &mut self,
         most: usize,
@@ -361,7 +368,7 @@ pub struct FramePool(Vec<Vec<u8>>);
 
 impl FramePool {
     /// A pool holds at most this many buffers, of up to this size.
-    const LIMITS: (usize, usize) = (64, 32 << 10);
+    const LIMITS: (usize, usize) = (128, 32 << 10);
     const NEW_BUFFER_BYTES: usize = 512;
 
     /// An empty buffer. The one that was used last is the likeliest to be in the processor's cache.

@@ -19,6 +19,7 @@ pub use self::{
     field::{List, Names},
     hot::*,
     outgoing::{Outgoing, Recipient},
+    raft::FlatRaft,
 };
 use crate::{
     Endpoint, Message,
@@ -65,10 +66,16 @@ fn write_record(
     let start = out.len();
     out.extend_from_slice(&head(0, ends, handling, kind));
     write_body(out);
-    let length =
-        u32::try_from(out.len() - start - HEAD_BYTES).expect("no message comes near 4 GiB");
-    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+    set_length(out, start);
     handling
+}
+
+/// Ends the record that began at `start`.
+#[inline(always)]
+fn set_length(out: &mut [u8], start: usize) {
+    let (head, body) = out[start..].split_first_chunk_mut::<HEAD_BYTES>().expect("it has a head");
+    let length = u32::try_from(body.len()).expect("no message comes near 4 GiB");
+    head[..4].copy_from_slice(&length.to_le_bytes());
 }
 
 impl Encode for ToShard {
@@ -94,10 +101,8 @@ impl Encode for Message {
         match self {
             Message::Shard(message) => message.write(from, to, out),
             Message::Coordinator(message) => message.write(from, to, out),
-            Message::Replication(message)
-                if let Some(handling) = raft::write(message, [from, to], self.handling(), out) =>
-            {
-                handling
+            Message::Replication(message) if let Some(flat) = FlatRaft::of(message) => {
+                flat.write(from, to, out)
             }
             _ => {
                 let form = (kind::OTHER, self.handling());
@@ -151,7 +156,7 @@ impl<'a> Record<'a> {
     }
 
     /// Its message, if it is a flat one of Raft's and is sound.
-    #[inline]
+    #[inline(always)]
     pub fn to_raft(&self) -> Option<replication::Message> {
         raft::read(self.kind, self.body)
     }
@@ -159,13 +164,29 @@ impl<'a> Record<'a> {
     /// Its view, if it is a flat message for a shard and is sound.
     #[inline]
     pub fn to_shard(&self) -> Option<ToShardRef<'a>> {
-        ToShardRef::read(self.kind, self.body)
+        let mut view = None;
+        self.open_for_shard(&mut view);
+        view
     }
 
     /// Its view, if it is a flat message for a coordinator and is sound.
     #[inline]
     pub fn to_coordinator(&self) -> Option<ToCoordinatorRef<'a>> {
-        ToCoordinatorRef::read(self.kind, self.body)
+        let mut view = None;
+        self.open_for_coordinator(&mut view);
+        view
+    }
+
+    /// Does what [`Record::to_shard`] does, but builds the view where it is to stay, since it is large.
+    #[inline]
+    pub fn open_for_shard(&self, view: &mut Option<ToShardRef<'a>>) {
+        ToShardRef::read_into(self.kind, self.body, view);
+    }
+
+    /// The same for [`Record::to_coordinator`].
+    #[inline]
+    pub fn open_for_coordinator(&self, view: &mut Option<ToCoordinatorRef<'a>>) {
+        ToCoordinatorRef::read_into(self.kind, self.body, view);
     }
 
     /// Decodes it. A message that has a view is refused as postcard, so that it has only one path.
@@ -190,7 +211,7 @@ impl<'a> Record<'a> {
 }
 
 impl Encode for Record<'_> {
-    #[inline]
+    #[inline(always)]
     fn write(&self, from: Endpoint, to: Endpoint, out: &mut Vec<u8>) -> Handling {
         out.reserve(self.size());
         out.extend_from_slice(&head(self.body.len(), [from, to], self.handling, self.kind));
@@ -203,10 +224,18 @@ impl Encode for Record<'_> {
 #[derive(Clone)]
 pub struct Records<'a>(pub(crate) &'a [u8]);
 
+impl Records<'_> {
+    /// How many bytes have yet to be read.
+    #[inline]
+    pub fn bytes_left(&self) -> usize {
+        self.0.len()
+    }
+}
+
 impl<'a> Iterator for Records<'a> {
     type Item = Record<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Record<'a>> {
         let (head, rest) = self.0.split_first_chunk::<HEAD_BYTES>()?;
         let length = u32::from_le_bytes([head[0], head[1], head[2], head[3]]);

@@ -132,11 +132,14 @@ impl Reading {
 
     /// Bounds on what that clock shows now, when our `own` shows this.
     fn bounds(&self, now: Instant, own: Timestamp) -> Interval {
-        let (least, most) = (now - self.answered, now - self.asked);
-        let by_own = Duration::from_nanos(own.0.saturating_sub(self.own_when_asked.0));
-        let earliest = self.time + (least - least / DRIFT_DIVISOR);
-        let earliest = Timestamp(earliest.0.saturating_sub(SLACK.as_nanos() as u64).max(1));
-        let latest = self.time + (by_own.max(most + most / DRIFT_DIVISOR) + SLACK);
+        // Every turn asks this of every reading, and it is much quicker in nanoseconds.
+        let [least, most] = [self.answered, self.asked].map(|then| now.0.saturating_sub(then.0));
+        let (drift, slack) = (|time| time / u64::from(DRIFT_DIVISOR), SLACK.as_nanos() as u64);
+        let by_own = own.0.saturating_sub(self.own_when_asked.0);
+        let earliest = self.time.0.saturating_add(least - drift(least));
+        let earliest = Timestamp(earliest.saturating_sub(slack).max(1));
+        let passed = by_own.max(most.saturating_add(drift(most)));
+        let latest = Timestamp(self.time.0.saturating_add(passed).saturating_add(slack));
         Interval { reached: self.time, earliest, latest }
     }
 

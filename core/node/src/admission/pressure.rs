@@ -110,8 +110,9 @@ impl PressureMeter {
         self.cpu_share = f32::midpoint(self.cpu_share, share.max(MIN_CPU_SHARE));
     }
 
-    pub fn note_input(&mut self) {
-        self.inputs += 1;
+    #[inline]
+    pub fn note_inputs(&mut self, count: u32) {
+        self.inputs = self.inputs.saturating_add(count);
     }
 
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
@@ -151,7 +152,7 @@ mod tests {
     fn pressure_after(turns: &[(u64, u64)], inputs: u32) -> u16 {
         let (mut meter, mut now) = (PressureMeter::new(Duration::from_millis(10)), Instant(0));
         for &(length, gap) in turns {
-            (0..inputs).for_each(|_| meter.note_input());
+            meter.note_inputs(inputs);
             meter.end_turn(now, now + Duration::from_millis(length));
             now = now + Duration::from_millis(length + gap);
         }
@@ -171,7 +172,7 @@ mod tests {
     fn turns_that_had_half_a_core_are_a_quarter_of_the_pressure() {
         let (mut meter, mut now) = (PressureMeter::new(Duration::from_millis(10)), Instant(0));
         for turn in 1..=100 {
-            (0..100).for_each(|_| meter.note_input());
+            meter.note_inputs(100);
             meter.end_turn(now, now + Duration::from_millis(20));
             meter.note_cpu_time(Duration::from_millis(10 * turn));
             now = now + Duration::from_millis(20);
@@ -183,7 +184,7 @@ mod tests {
     fn a_long_crowded_turn_explains_a_round_trip_of_its_length_for_a_while() {
         let ms = Duration::from_millis;
         let mut meter = PressureMeter::new(ms(10));
-        (0..100).for_each(|_| meter.note_input());
+        meter.note_inputs(100);
         meter.end_turn(Instant(0), Instant(0) + ms(40));
         assert!(meter.delay(Instant(0) + ms(80)).abs_diff(ms(20)) < ms(1));
         assert!(meter.delay(Instant(0) + ms(200)) < ms(1));

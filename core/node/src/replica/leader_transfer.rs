@@ -119,14 +119,14 @@ impl Replica {
         } else if self.raft.warm_up() {
             self.route_raft_effects(ctx);
             self.leader_state.warm_up(ctx);
-            self.warm_up = Some(WarmUp {
+            self.warm_up = Some(Box::new(WarmUp {
                 leader,
                 expires,
                 to_load: VecDeque::new(),
                 next: Some(0),
                 has_replied: false,
                 next_warmup_batch: None,
-            });
+            }));
         }
     }
 
@@ -140,12 +140,14 @@ impl Replica {
         if !self.leads_shard() {
             return self.raft.start_leader_transfer();
         }
-        let fresh = || OutgoingTransfer {
-            transferee,
-            began: now,
-            ready: None,
-            next_reminder: now,
-            callers: HashSet::default(),
+        let fresh = || {
+            Box::new(OutgoingTransfer {
+                transferee,
+                began: now,
+                ready: None,
+                next_reminder: now,
+                callers: HashSet::default(),
+            })
         };
         let transfer = self.outgoing_transfer.get_or_insert_with(fresh);
         transfer.transferee = transferee;
@@ -165,6 +167,7 @@ impl Replica {
     }
 
     /// Whether the next entry is to be this leader's last.
+    #[inline]
     pub(super) fn is_ready_to_transfer(&self) -> bool {
         let is_ready =
             |node| self.outgoing_transfer.as_ref().is_some_and(|it| it.ready == Some(node));
@@ -173,6 +176,7 @@ impl Replica {
             .is_some_and(|transferee| is_ready(transferee.node()) || self.raft.is_transfer_due())
     }
 
+    #[inline]
     pub(super) fn note_caller(&mut self, caller: Address) {
         if let Some(transfer) =
             self.outgoing_transfer.as_mut().filter(|it| it.callers.len() < MAX_CALLERS)
@@ -183,7 +187,8 @@ impl Replica {
 
     /// What a deposed leader was doing is lost, and its callers should not have to wait to learn so.
     pub(super) fn redirect_callers(&mut self, ctx: &mut WorkerContext) {
-        let Some(OutgoingTransfer { transferee, callers, .. }) = self.outgoing_transfer.take()
+        let Some(OutgoingTransfer { transferee, callers, .. }) =
+            self.outgoing_transfer.take().map(|it| *it)
         else {
             return;
         };

@@ -80,7 +80,8 @@ impl Replica {
     /// acknowledged meanwhile would be on one disk.
     #[inline]
     pub(super) fn awaits_survivors(&self) -> bool {
-        self.assignment.rebuild.as_ref().is_some_and(Rebuild::is_vouched_for)
+        self.has_rebuild
+            && self.assignment.rebuild.as_ref().is_some_and(Rebuild::is_vouched_for)
             && self.has_won()
             && self.assignment.awaits_survivors(&self.raft.report().membership.voters)
     }
@@ -202,6 +203,7 @@ impl Replica {
         self.submit_to_disk(DiskOp::CloseSnapshot { snapshot: tag }, ctx);
     }
 
+    #[inline]
     pub(super) fn is_for_inspector(&self, done: &DiskCompletion) -> bool {
         let Some(inspector) = &self.inspector else { return false };
         matches!(

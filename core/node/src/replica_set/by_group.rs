@@ -32,6 +32,12 @@ impl<T> ByGroup<T> {
         Some(&mut self.entries.get_mut(usize::from(*self.places.get(index_of(*group))?))?.1)
     }
 
+    /// A small number that no other group has at present.
+    #[inline]
+    pub fn place_of(&self, group: GroupId) -> Option<usize> {
+        self.places.get(index_of(group)).map(|&place| place.into())
+    }
+
     /// Adds a group that it does not have.
     pub fn insert(&mut self, group: GroupId, value: T) {
         let place = self.search(group).expect_err("the group is new");

@@ -49,6 +49,7 @@ impl LostWrites {
     }
 
     /// Tells a replica of any loss, before it takes this message.
+    #[inline]
     pub fn warn(&self, group: GroupId, raft: &mut Group, message: &Body) {
         let is_from_current_disk = match message {
             Body::RecoveryResponse { state, .. } => state.credibility == Credibility::Current,
@@ -61,6 +62,7 @@ impl LostWrites {
         }
     }
 
+    #[cold]
     fn is_any_lost(&self, group: GroupId) -> bool {
         let has_lost = |write| self.counts.latest_heard(write) > self.verified.of(group);
         // The map knows which later runs took part in a shard. One that it refused was an old disk's.

@@ -15,14 +15,23 @@ const FULL_BYTES: usize = QueueLimits::SERVER.large_message;
 /// The sizes of nodes that have left are forgotten once this many are known.
 const MOST_UNLIKE_NODES: usize = 1 << 14;
 
+/// With so many frames open, all are closed. The table of their places is then half full.
+const MOST_OPEN: usize = u8::MAX as usize;
+const SLOT_BITS: u32 = 9;
+
+/// Whom a frame is for: a node, and one of its workers together with whether the frame is for control.
+type Key = (NodeId, u32);
+
 pub(super) struct Post {
     here: WorkerId,
     /// The nodes that have another number of workers than this one. In most clusters there is none.
     unlike: HashMap<NodeId, u16>,
     /// The first is for this worker itself, and is always there.
     open: Vec<OpenFrame>,
-    /// Where each of the others is in `open`, by its node, its worker and whether it is for control.
-    places: HashMap<(NodeId, u32), usize>,
+    /// The key of each.
+    keys: Vec<Key>,
+    /// A hash table of the others' places, in which zero is free. It takes only eight lines of the cache.
+    places: [u8; 1 << SLOT_BITS],
     /// The frames that take no more records, oldest first.
     pub closed: Vec<OpenFrame>,
     pub pool: FramePool,
@@ -30,9 +39,9 @@ pub(super) struct Post {
 
 impl Post {
     pub fn new(here: WorkerId) -> Post {
-        let (unlike, places, closed, pool) = Default::default();
+        let (unlike, closed, pool) = Default::default();
         let open = vec![OpenFrame::new(Route { from: here, to: here }, Vec::new())];
-        Post { here, unlike, open, places, closed, pool }
+        Post { here, unlike, open, keys: vec![(here.node, 0)], places: [0; _], closed, pool }
     }
 
     /// A frame has come from this worker, which says how many its node has.
@@ -48,15 +57,19 @@ impl Post {
     }
 
     /// The worker that owns an address, as far as is known.
-    #[inline]
+    #[inline(always)]
     fn owner(&self, Address { node, endpoint }: Address) -> WorkerId {
-        let unlike = if self.unlike.is_empty() { None } else { self.unlike.get(&node) };
-        let of = unlike.copied().unwrap_or(self.here.of);
+        let of = if self.unlike.is_empty() { self.here.of } else { self.workers_of(node) };
         WorkerId { node, index: endpoint.worker(of), of }
     }
 
+    #[inline(never)]
+    fn workers_of(&self, node: NodeId) -> u16 {
+        self.unlike.get(&node).copied().unwrap_or(self.here.of)
+    }
+
     /// Adds a message to the frame for its receiver's worker.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, from: Endpoint, to: Address, message: &impl Encode, handling: Handling) {
         let worker = self.owner(to);
         let place = match worker == self.here {
@@ -76,14 +89,32 @@ impl Post {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn place_for(&mut self, to: WorkerId, is_control: bool) -> usize {
         let key =
             (to.node, u32::from(to.index) << 17 ^ u32::from(to.of) << 1 ^ u32::from(is_control));
-        *self.places.entry(key).or_insert_with(|| {
-            self.open.push(OpenFrame::new(Route { from: self.here, to }, self.pool.take()));
-            self.open.len() - 1
-        })
+        let mixed = (to.node.0 ^ u64::from(key.1) << 20).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mut slot = (mixed >> (u64::BITS - SLOT_BITS)) as usize;
+        loop {
+            match usize::from(self.places[slot]) {
+                0 => return self.open_frame(slot, key, to),
+                place if self.keys[place] == key => return place,
+                _ => slot = (slot + 1) % self.places.len(),
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn open_frame(&mut self, slot: usize, key: Key, to: WorkerId) -> usize {
+        if self.open.len() > MOST_OPEN {
+            self.close_others();
+            return self.place_for(to, key.1 % 2 == 1);
+        }
+        let place = self.open.len();
+        self.places[slot] = place as u8;
+        self.keys.push(key);
+        self.open.push(OpenFrame::new(Route { from: self.here, to }, self.pool.take()));
+        place
     }
 
     /// A frame of one message, which joins no other.
@@ -94,6 +125,7 @@ impl Post {
         frame
     }
 
+    #[inline(never)]
     fn close(&mut self, place: usize) {
         let frame = &mut self.open[place];
         if !frame.is_empty() {
@@ -114,9 +146,44 @@ impl Post {
 
     /// Closes the frames for all other workers.
     pub fn close_others(&mut self) {
-        if !self.places.is_empty() {
-            self.places.clear();
+        if self.open.len() > 1 {
+            self.places.fill(0);
+            self.keys.truncate(1);
             self.closed.extend(self.open.drain(1..).filter(|frame| !frame.is_empty()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{Timestamp, protocol::RequestId, records::AckRequest};
+
+    use super::*;
+
+    #[test]
+    fn each_receiver_gets_its_own_messages_in_order_however_many_there_are() {
+        for (nodes, frames_each) in [(60, 1), (400, 3)] {
+            let mut post = Post::new(WorkerId { node: NodeId(0), index: 0, of: 4 });
+            let receivers = (1..=nodes).flat_map(|node| (0..4).map(move |index| (node, index)));
+            for number in 0..3 {
+                let request_id = RequestId { issued_at: Timestamp(number), incarnation: 0 };
+                for (node, index) in receivers.clone() {
+                    let to = Address { node: NodeId(node), endpoint: Endpoint::Coordinator(index) };
+                    post.push(Endpoint::Agent, to, &AckRequest { request_id }, Handling::empty());
+                }
+            }
+            post.close_others();
+            assert_eq!(post.closed.len() as u64, 4 * nodes * frames_each);
+            let mut received: HashMap<_, Vec<_>> = HashMap::default();
+            for frame in post.closed.into_iter().map(|it| it.seal(&Default::default())) {
+                let to = frame.route().to;
+                for record in frame.records() {
+                    assert_eq!(record.to, Endpoint::Coordinator(to.index));
+                    let number = record.to_shard().unwrap().latest_timestamp().0;
+                    received.entry((to.node.0, to.index)).or_default().push(number);
+                }
+            }
+            assert!(receivers.clone().all(|receiver| received[&receiver] == [0, 1, 2]));
         }
     }
 }

@@ -3,20 +3,19 @@
 //! What holds for a whole frame is checked once. The flat records of all the frames that have arrived
 //! are then [put in order](super::waves), and opened a few at a time so that their keys can be [fetched](Prefetch) together.
 
-use smallvec::SmallVec;
 use tallyport_model::{
     Address, Endpoint, GroupId, Message,
     frame::Frame,
     placement,
     protocol::ToCoordinator,
-    records::{Record, ToCoordinatorRef, ToShardRef},
+    records::{ToCoordinatorRef, ToShardRef},
     told_time::SentTimes,
 };
 use tallyport_shard::Prefetch;
 
 use super::{
     Worker,
-    waves::{Arrival, Waves},
+    waves::{Arrival, Spot, Waves},
 };
 use crate::{QuickLoad, replica, replica::Replica};
 
@@ -39,10 +38,12 @@ impl Worker {
         quick_load: &mut QuickLoad,
     ) {
         frames.retain_mut(|frame| self.admits(frame));
-        let mut waves = Waves::default();
-        for frame in frames.iter() {
+        let mut waves = self.waves.take().unwrap_or_default();
+        let mut fetched = 0;
+        for (nth, frame) in frames.iter().enumerate() {
             let is_for_here = frame.route().to.node == self.ctx.router.node;
-            for record in frame.records() {
+            let mut records = frame.records();
+            while let (left, Some(record)) = (records.bytes_left(), records.next()) {
                 // A node that wants to join contacts the agent without knowing whose it is.
                 if !(is_for_here || record.to == Endpoint::Agent)
                     || !self.ctx.router.owns(record.to)
@@ -51,24 +52,26 @@ impl Worker {
                 } else if record.is_for_shard() && bound == Bound::Applies && !self.backlog.admits()
                 {
                     self.backlog.hold(frame, record, &mut self.ctx.router.counters);
-                } else if Waves::take_kind_of(&record) {
-                    waves.push(Arrival { frame, record });
+                } else if waves.push(record.kind(), Spot { frame: nth as u32, left: left as u32 }) {
+                    if let Endpoint::Group(group) = record.to {
+                        self.replica_set.prefetch(group, &mut fetched);
+                    }
                     if waves.is_full() {
-                        self.deliver_waves(&mut waves, quick_load);
+                        self.deliver_waves(frames, &mut waves, quick_load);
                     }
                 } else {
                     // A `Release` that overtook its `Prepare` would leave keys locked until a timeout.
                     // mutant: waves_before_release
                     if record.is_for_shard() || record.is_for_coordinator() {
-                        self.deliver_waves(&mut waves, quick_load);
+                        self.deliver_waves(frames, &mut waves, quick_load);
                     }
-                    let is_taken = self.deliver_owned(&Arrival { frame, record });
+                    let is_taken = self.deliver_other(Arrival { frame, record });
                     self.ctx.router.counters.dropped += u64::from(!is_taken);
                 }
             }
         }
-        self.deliver_waves(&mut waves, quick_load);
-        drop(waves);
+        self.deliver_waves(frames, &mut waves, quick_load);
+        self.waves = Some(waves);
         frames.drain(..).for_each(|frame| self.ctx.router.frame_pool().put(frame));
     }
 
@@ -102,25 +105,43 @@ impl Worker {
         true
     }
 
-    fn deliver_waves(&mut self, waves: &mut Waves, quick_load: &mut QuickLoad) {
+    fn deliver_waves(&mut self, frames: &[Frame], waves: &mut Waves, quick_load: &mut QuickLoad) {
         if !waves.is_empty() {
-            waves.take(|ordered| {
-                let replies = ordered.partition_point(|it| it.record.is_for_coordinator());
-                let (replies, requests) = ordered.split_at(replies);
-                replies.chunks(LOOK_AHEAD).for_each(|chunk| self.deliver_replies(chunk));
-                requests
-                    .chunks(LOOK_AHEAD)
-                    .for_each(|chunk| self.deliver_requests(chunk, quick_load));
-            });
+            let [raft, replies, requests] = waves.take();
+            if !raft.is_empty() {
+                self.deliver_raft(frames, raft);
+            }
+            replies.chunks(LOOK_AHEAD).for_each(|chunk| self.deliver_replies(frames, chunk));
+            requests
+                .chunks(LOOK_AHEAD)
+                .for_each(|it| self.deliver_requests(frames, it, quick_load));
         }
     }
 
     #[inline(never)]
-    fn deliver_replies(&mut self, arrivals: &[&Arrival]) {
-        let mut views = SmallVec::<[_; LOOK_AHEAD]>::new();
-        views.extend(arrivals.iter().map(|it| it.record.to_coordinator()));
-        views.iter().flatten().for_each(|reply| self.ctx.coordinator_host.prefetch(reply));
-        for (it, view) in arrivals.iter().zip(&views) {
+    fn deliver_raft(&mut self, frames: &[Frame], spots: &[Spot]) {
+        for spot in spots {
+            let Arrival { frame, record } = spot.open(frames);
+            if let Endpoint::Group(group) = record.to
+                && record.from == record.to
+                && let Some(message) = record.to_raft()
+            {
+                self.replica_set.receive_raft_message(group, frame.route().from.node, message);
+            } else {
+                self.ctx.router.counters.dropped += 1;
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn deliver_replies(&mut self, frames: &[Frame], spots: &[Spot]) {
+        let mut views = [const { None }; LOOK_AHEAD];
+        for (spot, view) in spots.iter().zip(&mut views) {
+            spot.open(frames).record.open_for_coordinator(view);
+            view.iter().for_each(|reply| self.ctx.coordinator_host.prefetch(reply));
+        }
+        for (spot, view) in spots.iter().zip(&views) {
+            let it = spot.open(frames);
             let is_taken = view
                 .as_ref()
                 .is_some_and(|view| self.deliver_reply(it.frame, it.sender(), it.record.to, view));
@@ -129,14 +150,13 @@ impl Worker {
     }
 
     #[inline(never)]
-    fn deliver_requests(&mut self, arrivals: &[&Arrival], quick_load: &mut QuickLoad) {
-        let mut views = SmallVec::<[_; LOOK_AHEAD]>::new();
-        views.extend(arrivals.iter().map(|it| it.record.to_shard()));
-        let mut fetched = 0;
-        for (nth, it) in arrivals.iter().enumerate() {
-            if nth == fetched {
-                fetched += self.prefetch(&arrivals[nth..], &views[nth..]);
+    fn deliver_requests(&mut self, frames: &[Frame], spots: &[Spot], quick_load: &mut QuickLoad) {
+        let (mut views, mut opened) = ([const { None }; LOOK_AHEAD], 0);
+        for (nth, spot) in spots.iter().enumerate() {
+            if nth == opened {
+                opened += self.open_requests(frames, &spots[nth..], &mut views[nth..]);
             }
+            let it = spot.open(frames);
             let is_taken = views[nth].as_mut().is_some_and(|view| {
                 self.deliver_request(it.frame, it.sender(), it.record.to, view, quick_load)
             });
@@ -144,10 +164,18 @@ impl Worker {
         }
     }
 
-    /// Fetches what the first few requests will use, and returns how many those are.
-    fn prefetch(&self, arrivals: &[&Arrival], views: &[Option<ToShardRef>]) -> usize {
+    /// Opens the first few requests and fetches what they will use. Returns how many those are.
+    #[inline(never)]
+    fn open_requests<'a>(
+        &self,
+        frames: &'a [Frame],
+        spots: &[Spot],
+        views: &mut [Option<ToShardRef<'a>>],
+    ) -> usize {
         let (mut prefetch, mut count) = (Prefetch::default(), 0);
-        for (Arrival { record, .. }, view) in arrivals.iter().zip(views) {
+        for (spot, view) in spots.iter().zip(views) {
+            let record = spot.open(frames).record;
+            record.open_for_shard(view);
             count += 1;
             if let (Endpoint::Group(shard), Some(request)) = (record.to, view)
                 && let Some(leader) = self.replica_set.get(shard).and_then(Replica::shard_leader)
@@ -226,22 +254,9 @@ impl Worker {
     }
 
     /// Decodes a message that has no view, and gives it to its receiver.
-    fn deliver_owned(&mut self, arrival: &Arrival) -> bool {
-        let (from, record) = (arrival.sender(), &arrival.record);
-        match record.to {
-            Endpoint::Group(group)
-                if record.from == record.to
-                    && let Some(message) = record.to_raft() =>
-            {
-                self.replica_set.receive_raft_message(group, from.node, message);
-                true
-            }
-            _ => self.deliver_other(arrival.frame, from, record),
-        }
-    }
-
     #[inline(never)]
-    fn deliver_other(&mut self, frame: &Frame, from: Address, record: &Record) -> bool {
+    fn deliver_other(&mut self, arrival: Arrival) -> bool {
+        let (from, Arrival { frame, record }) = (arrival.sender(), arrival);
         let (ctx, to, stamp) = (&mut self.ctx, record.to, frame.stamp());
         let Ok(message) = record.message() else { return false };
         // mutant: absurd_message

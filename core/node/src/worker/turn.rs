@@ -151,7 +151,7 @@ impl Worker {
         self.ctx.router.clock.advance(now);
         if !self.backlog.is_empty() {
             while let Some(frame) = self.backlog.next_for_this_turn() {
-                self.pressure_meter.note_input();
+                self.pressure_meter.note_inputs(1);
                 self.arrived.push(frame);
             }
             self.deliver_arrived(Bound::Lifted, quick_load);

@@ -80,17 +80,17 @@ impl Group {
 
     /// How many of this leader's proposals each voter surely has on its disk, and how many it may have
     /// been sent. A voter that stops answering is sent no more than a window of appends.
+    #[inline]
     pub fn reach_of_voters(&self) -> impl Iterator<Item = (u64, u64)> {
-        let (ctx, window) = (&self.ctx, self.ctx.tuning.appends_in_flight as u64);
-        self.leadership.iter().flat_map(move |leadership| {
-            let voters = leadership
-                .followers(ctx)
-                .filter(|(peer, _)| ctx.membership.voters.contains(&peer.id));
-            let logs = voters.map(|(_, progress)| (progress.matched, progress.next_index));
-            logs.chain([(ctx.raft.log.persisted, 0)]).map(move |(has, next)| {
-                let sent = next.max(has + window).saturating_sub(leadership.first_index());
-                (leadership.proposals.count_through(has), sent)
-            })
+        let (raft, window) = (&self.ctx.raft, self.ctx.tuning.appends_in_flight as u64);
+        let mut voters = raft.followers().iter().filter(|it| it.votes.stays());
+        let mut own = Some((raft.log.persisted, 0));
+        std::iter::from_fn(move || {
+            let leadership = self.leadership.as_ref()?;
+            let (has, next) =
+                voters.next().map(|it| (it.matched, it.next_index)).or_else(|| own.take())?;
+            let sent = next.max(has + window).saturating_sub(leadership.first_index());
+            Some((leadership.proposals.count_through(has), sent))
         })
     }
 
@@ -176,11 +176,12 @@ impl Group {
         let leadership = self.ready_leadership()?;
         let is_prompt = |peer: &&Peer| peer.is_responsive && !self.slow_nodes.hosts(peer.id);
         let on_node = leadership.peers.iter().filter(|peer| peer.id.node() == node);
-        let replica = on_node.filter(is_prompt).map(|peer| peer.id).next()?;
+        let (replica, votes) =
+            on_node.filter(is_prompt).map(|peer| (peer.id, peer.votes)).next()?;
         let incarnation = self.incarnations.known(replica);
         let ack = LeaderAck { replica, incarnation, term: leadership.term() };
         // mutant: voucher_majority
-        self.ctx.is_quorum_with(|id| id == replica).then_some(ack)
+        self.ctx.raft.needed_votes.are_met_by([votes]).then_some(ack)
     }
 
     /// Notes that a follower hears us and that we hear it.

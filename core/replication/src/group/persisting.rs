@@ -77,7 +77,7 @@ impl Group {
         self.applier.note_appended(bytes);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn apply(&mut self) {
         let log = self.ctx.log();
         if log.applied < log.committed.min(log.persisted) {
@@ -92,6 +92,7 @@ impl Group {
         }
     }
 
+    #[inline(never)]
     fn apply_entries(&mut self) {
         let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
         while !self.must_record_numbers_first()
@@ -261,6 +262,9 @@ impl Group {
     /// Keeps in memory only what is yet to be applied, or sent to a responsive follower.
     #[inline]
     pub(super) fn shorten_tail(&mut self) {
+        if self.ctx.log().tail_start() > self.ctx.log().persisted {
+            return;
+        }
         let responsive = self.followers().filter(|(peer, _)| peer.is_responsive);
         let replicated = responsive.map(|(_, progress)| progress.matched).fold(u64::MAX, u64::min);
         self.memory_limit.shorten_tail(&mut self.ctx, &self.applier, replicated);

@@ -20,7 +20,14 @@ impl Group {
         if self.disk_status.is_stopped() {
             return;
         }
-        self.wants_turn = true;
+        // A round changes nothing that a turn would act on, unless it brings news of an incarnation.
+        self.wants_turn |= message.known.is_some()
+            || message.incarnation > self.incarnations.known(message.from)
+            || self.disk_status.is_silent()
+            || !matches!(
+                message.body,
+                Body::ReadIndexRequest { .. } | Body::ReadIndexResponse { .. }
+            );
         if !self.check_incarnations(&message) {
             return;
         }

@@ -3,7 +3,7 @@
 use tallyport_model::{Instant, ReplicaId, disk::LogPressure, replication::Health};
 
 use super::flow_control::AppendWindow;
-use crate::{context::Context, snapshot::sender::SnapshotSender};
+use crate::{context::Context, quorum::Votes, snapshot::sender::SnapshotSender};
 
 /// A follower that has let this many heartbeats go by no longer counts as responsive.
 const MISSED_HEARTBEATS: u32 = 3;
@@ -12,6 +12,7 @@ const GAINING_DIVISOR: u32 = 3;
 
 pub(crate) struct Peer {
     pub id: ReplicaId,
+    pub votes: Votes,
     /// What its last response said of it.
     pub health: Health,
     /// Its disk is full, and it has said that most of the reserve is unused.
@@ -39,6 +40,7 @@ impl Peer {
     pub fn new(id: ReplicaId, age: Instant) -> Peer {
         Peer {
             id,
+            votes: Votes::default(),
             health: Health::Busy,
             has_spare_reserve: false,
             heard_at: age,

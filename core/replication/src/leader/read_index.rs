@@ -41,10 +41,13 @@ impl ReadIndex {
     pub fn begin(&mut self, ctx: &Context, peers: &[Peer], now: Instant) -> usize {
         self.latest += 1;
         self.widen_at.get_or_insert(now + ctx.tuning.confirm_timeout + self.grace);
-        let is_enough = |&count: &usize| {
-            ctx.is_quorum_with(|id| peers[..count].iter().any(|peer| peer.id == id))
+        let mut needed = ctx.raft.needed_votes;
+        let is_wanted = |peer: &&Peer| {
+            let is_wanted = !needed.are_met_by([]);
+            needed = needed.less(peer.votes);
+            is_wanted
         };
-        (0..peers.len()).find(is_enough).unwrap_or(peers.len())
+        peers.iter().take_while(is_wanted).count()
     }
 
     /// Returns whether every member must be asked now.
@@ -71,7 +74,7 @@ impl ReadIndex {
         if (self.confirmed + 1..=self.latest).contains(&round) {
             peers[place].acked_round = peers[place].acked_round.max(round);
             // A slow node may answer one round quickly, but must not be relied on for the next.
-            if !is_slow {
+            if !is_slow && place > 0 {
                 peers[..=place].rotate_right(1);
             }
             self.report_confirmed(ctx, peers);
@@ -81,9 +84,8 @@ impl ReadIndex {
     /// Tells the owner of the latest round that a quorum has answered, if that is news.
     pub fn report_confirmed(&mut self, ctx: &mut Context, peers: &[Peer]) {
         let is_confirmed = |&round: &u64| {
-            ctx.is_quorum_with(|id| {
-                peers.iter().any(|peer| peer.id == id && peer.acked_round >= round)
-            })
+            let answered = peers.iter().filter(|peer| peer.acked_round >= round);
+            ctx.raft.needed_votes.are_met_by(answered.map(|peer| peer.votes))
         };
         if let Some(round) = (self.confirmed + 1..=self.latest).rfind(is_confirmed) {
             self.confirmed = round;

@@ -4,8 +4,11 @@ use std::collections::VecDeque;
 
 use tallyport_model::ReplicaId;
 
+use crate::quorum::Votes;
+
 pub(crate) struct Progress {
     pub id: ReplicaId,
+    pub votes: Votes,
     /// The follower's durable log is the same as the leader's through this index.
     pub matched: u64,
     /// The first entry of the next append.
@@ -25,6 +28,7 @@ impl Progress {
         let in_flight = VecDeque::new();
         Progress {
             id,
+            votes: Votes::default(),
             matched: 0,
             next_index,
             window,

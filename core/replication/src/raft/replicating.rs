@@ -8,7 +8,7 @@ use tallyport_model::{
 };
 
 use super::{Progress, Raft, Role};
-use crate::quorum;
+use crate::quorum::{self, Votes};
 
 /// Whether an append that has no entries is worth sending, for its commit index or as a probe.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,6 +39,11 @@ impl Raft {
         }
     }
 
+    #[inline]
+    pub fn followers(&self) -> &[Progress] {
+        &self.followers
+    }
+
     /// The earliest entry that any follower is to be sent next.
     #[inline]
     pub fn least_next_index(&self) -> u64 {
@@ -58,7 +63,14 @@ impl Raft {
         self.last_change = self.log.last_index;
         let progress = |id| Progress::new(id, self.log.last_index + 1, self.appends_in_flight);
         self.followers = quorum::others(&self.members, self.id).map(progress).collect();
+        self.share_out_votes();
         self.propose(EntryKind::Rows, Bytes::new());
+    }
+
+    fn share_out_votes(&mut self) {
+        self.followers.iter_mut().for_each(|it| it.votes = Votes::of(&self.members, it.id));
+        self.own_votes = Votes::of(&self.members, self.id);
+        self.needed_votes = Votes::needed_by(&self.members, self.id);
     }
 
     /// Follows a change of membership, which may also have made a smaller quorum enough.
@@ -71,6 +83,7 @@ impl Raft {
                 self.followers.push(progress);
             }
         }
+        self.share_out_votes();
         if self.is_voter() {
             let empty = if self.advance_commit() { Empty::Send } else { Empty::Skip };
             self.send_to_all(empty);
@@ -120,10 +133,15 @@ impl Raft {
 
     /// Commits the latest entry that a quorum has, if that is of this term. Says whether that is news.
     fn advance_commit(&mut self) -> bool {
-        let mut held = self.log.committed;
-        for index in self.followers.iter().map(|it| it.matched).chain([self.log.persisted]) {
-            // mutant: commit_needs_quorum
-            if index > held && quorum::is_quorum(&self.members, |id| self.matched(id) >= index) {
+        let (mut held, persisted) = (self.log.committed, self.log.persisted);
+        let is_on_quorum = |index| {
+            let own = if persisted < index { self.own_votes } else { Votes::default() };
+            let holders = self.followers.iter().filter(|it| it.matched >= index);
+            // mutant: own_copy_counts_once_durable
+            self.needed_votes.more(own).are_met_by(holders.map(|it| it.votes))
+        };
+        for index in self.followers.iter().map(|it| it.matched).chain([persisted]) {
+            if index > held && is_on_quorum(index) {
                 held = index;
             }
         }

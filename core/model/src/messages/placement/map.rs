@@ -164,7 +164,12 @@ impl Assignment {
 
     /// Whether the rebuild that this term follows, if there is one, was made before this was written.
     pub fn knows_term(&self, term: u64) -> bool {
-        term / TERMS_PER_GENERATION <= self.generation.into()
+        term <= self.last_known_term()
+    }
+
+    /// The last term that it [knows](Assignment::knows_term).
+    pub fn last_known_term(&self) -> u64 {
+        u64::from(self.generation) * TERMS_PER_GENERATION + (TERMS_PER_GENERATION - 1)
     }
 
     /// Whether the group has moved on since this was written, so that a leader must not act on it.

@@ -59,13 +59,16 @@ macro_rules! views {
         })*
 
         impl<'a> $enum<'a> {
-            #[inline]
-            pub(super) fn read(kind: u8, mut body: &'a [u8]) -> Option<$enum<'a>> {
-                let view = match kind {
-                    $($name::KIND => $enum::$name(Field::take(&mut body)?),)*
-                    _ => return None,
-                };
-                body.is_empty().then_some(view)
+            /// Leaves `view` as it is unless the record is sound.
+            pub(super) fn read_into(kind: u8, mut body: &'a [u8], view: &mut Option<$enum<'a>>) {
+                match kind {
+                    $($name::KIND => {
+                        if let Some(fields) = Field::take(&mut body) && body.is_empty() {
+                            *view = Some($enum::$name(fields));
+                        }
+                    })*
+                    _ => {}
+                }
             }
         }
 

@@ -142,17 +142,18 @@ fn raft_messages() -> Vec<Message> {
 }
 
 #[test]
-fn rafts_common_messages_are_flat_unless_they_carry_incarnations() {
+fn rafts_common_messages_are_flat_even_if_they_carry_incarnations() {
     for mut message in raft_messages() {
-        for is_flat in [true, false] {
+        for known in [vec![], vec![(ReplicaId(44), 45), (ReplicaId(46), 47)], vec![]] {
             let held = Held::of(&message);
-            assert_eq!(held.record().to_raft().is_some(), is_flat);
+            assert!(held.record().to_raft().is_some());
             assert_eq!(codec::encode(&held.record().message().unwrap()), codec::encode(&message));
             let record = held.record();
             (0..record.body.len())
                 .for_each(|at| _ = Record { body: &record.body[..at], ..record }.message());
             let Message::Replication(message) = &mut message else { unreachable!() };
-            message.known = Some(Box::default());
+            message.known =
+                Some(Box::new(replication::KnownIncarnations(known.into_iter().collect())));
         }
     }
 }

@@ -67,6 +67,13 @@ impl ToShard {
     }
 }
 
+impl Body {
+    #[inline]
+    pub(crate) fn handling(&self) -> Handling {
+        Handling::NOTICE | Handling::RAFT | of_raft(self)
+    }
+}
+
 impl ToCoordinator {
     /// For a message that is not flat.
     pub(crate) fn handling(&self) -> Handling {
@@ -91,9 +98,7 @@ impl Message {
         match self {
             Message::Shard(message) => message.handling(),
             Message::Coordinator(message) => message.handling(),
-            Message::Replication(message) => {
-                Handling::NOTICE | Handling::RAFT | of_raft(&message.body)
-            }
+            Message::Replication(message) => message.body.handling(),
             Message::Health(message)
                 if matches!(**message, health::Message::SuspicionReport(_)) =>
             {
