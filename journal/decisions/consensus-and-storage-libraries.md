@@ -1,6 +1,6 @@
 # Consensus and storage: which libraries, and what they replicate
 
-**Conclusion.** Tallyport uses raft-rs for consensus, raft-engine for the log and RocksDB for the data.
+**Conclusion.** Tallyport uses raft-engine for the log and RocksDB for the data. It used raft-rs for consensus, until [the cost of an entry](turn-cost.md) led to a Raft of its own with the same rules.
 Raft replicates the rows that a leader changed, and not transactions, so followers evaluate nothing.
 
 A shard's thread must never wait, a thread serves many Raft groups, and the whole core must replay from a seed. The number

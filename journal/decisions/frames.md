@@ -1,7 +1,7 @@
 # Frames, flat records and one turn
 
 **All that one worker says to another in a turn is one frame, and its hot records are read in place.** The turn's order is written once, in the core.
-By itself this gained almost nothing. It is the form from which the shard and the coordinator run without owned messages.
+By itself this gained almost nothing. It is the form from which the shard and the coordinator run without owned messages. [A later entry](turn-cost.md) has what a frame costs now.
 
 ## The problem
 
