@@ -449,7 +449,7 @@ impl Replica {
 
     #[inline]
     pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
-        if self.leader_state.has_effects() {
+        if self.leads_shard() {
             let _activity = self.enter();
             self.leader_state.route_effects(ctx, quick_load);
         }

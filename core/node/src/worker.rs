@@ -133,10 +133,13 @@ impl Worker {
         if now > ctx.router.now() {
             ctx.router.clock.advance(now);
         }
-        let count = if let Input::Frame(frame) = &input { frame.record_count() } else { 1 };
-        self.pressure_meter.note_inputs(count as u32);
+        // A frame counts as its records, once it has been fetched.
+        self.pressure_meter.note_inputs(u32::from(!matches!(input, Input::Frame(_))));
         match input {
-            Input::Frame(frame) => self.arrived.push(frame),
+            Input::Frame(frame) => {
+                frame.prefetch();
+                self.arrived.push(frame);
+            }
             Input::Request(ticket, request) => {
                 ctx.coordinator_host.submit(ticket, request, &mut ctx.router);
             }

@@ -52,7 +52,7 @@ const VOTE_FOR_REBUILD: Option<ReplicaId> = Some(ReplicaRecord::VOTE_FOR_REBUILD
 
 /// What is known of this replica's disk.
 pub(crate) enum DiskStatus {
-    Recovering(Recovery),
+    Recovering(Box<Recovery>),
     Verified,
     /// The disk has forgotten entries that it had accepted.
     Old,

@@ -41,6 +41,9 @@ mod at {
 /// The size of a frame that has no records.
 pub const HEAD_BYTES: usize = at::END;
 
+/// Most frames of a large cluster are no longer than this.
+const FIRST_BYTES: usize = 256;
+
 /// One of a node's workers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct WorkerId {
@@ -124,6 +127,12 @@ impl Frame {
     pub fn record_at(&self, left: usize) -> Record<'_> {
         let Records(all) = self.records();
         Records(&all[all.len() - left..]).next().expect("a record was found there")
+    }
+
+    /// Starts to fetch its first bytes, which another processor may have written.
+    #[inline]
+    pub fn prefetch(&self) {
+        crate::prefetch(&self.0[..self.0.len().min(FIRST_BYTES)]);
     }
 
     /// The memory that it holds.
@@ -374,7 +383,14 @@ impl FramePool {
     /// An empty buffer. The one that was used last is the likeliest to be in the processor's cache.
     #[inline]
     pub fn take(&mut self) -> Vec<u8> {
-        self.0.pop().unwrap_or_else(|| Vec::with_capacity(FramePool::NEW_BUFFER_BYTES))
+        let buffer =
+            self.0.pop().unwrap_or_else(|| Vec::with_capacity(FramePool::NEW_BUFFER_BYTES));
+        let next = self
+            .0
+            .last_mut()
+            .and_then(|it| it.spare_capacity_mut().first_chunk::<{ FIRST_BYTES / 2 }>());
+        next.into_iter().for_each(crate::prefetch);
+        buffer
     }
 
     /// Moves buffers from the fuller pool to the other, until they have about as many.

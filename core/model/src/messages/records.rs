@@ -12,9 +12,11 @@ mod field;
 mod hot;
 mod outgoing;
 mod raft;
+mod room;
 #[cfg(test)]
 mod tests;
 
+use self::room::Room;
 pub use self::{
     field::{List, Names},
     hot::*,
@@ -67,6 +69,28 @@ fn write_record(
     out.extend_from_slice(&head(0, ends, handling, kind));
     write_body(out);
     set_length(out, start);
+    handling
+}
+
+/// Appends a record whose body is known to take `size` bytes.
+#[inline(always)]
+fn write_flat(
+    ends: [Endpoint; 2],
+    (kind, handling): (u8, Handling),
+    size: usize,
+    out: &mut Vec<u8>,
+    write_body: impl FnOnce(&mut Room),
+) -> Handling {
+    assert!(u32::try_from(size).is_ok(), "no message comes near 4 GiB");
+    Room::append(
+        out,
+        HEAD_BYTES + size,
+        #[inline(always)]
+        |room| {
+            room.put(&head(size, ends, handling, kind));
+            write_body(room);
+        },
+    );
     handling
 }
 
@@ -213,10 +237,9 @@ impl<'a> Record<'a> {
 impl Encode for Record<'_> {
     #[inline(always)]
     fn write(&self, from: Endpoint, to: Endpoint, out: &mut Vec<u8>) -> Handling {
-        out.reserve(self.size());
-        out.extend_from_slice(&head(self.body.len(), [from, to], self.handling, self.kind));
-        out.extend_from_slice(self.body);
-        self.handling
+        write_flat([from, to], (self.kind, self.handling), self.body.len(), out, |room| {
+            room.put(self.body)
+        })
     }
 }
 

@@ -331,14 +331,6 @@ impl LeaderState {
         leader.receive_ref(from, message, engine, &mut ctx.router.clock);
     }
 
-    /// Whether there is anything for [`LeaderState::route_effects`] to do.
-    #[inline]
-    pub fn has_effects(&mut self) -> bool {
-        let is_spent = self.allowance < QUICK_LOAD_BYTES || !self.wanted.is_empty();
-        is_spent
-            || self.leader_mut().is_some_and(|it| !it.outgoing().is_empty() || it.has_effects())
-    }
-
     /// Passes on the leader's messages and effects, and serves its loads, until it has no more.
     #[inline]
     pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {

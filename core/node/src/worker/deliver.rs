@@ -37,6 +37,10 @@ impl Worker {
         bound: Bound,
         quick_load: &mut QuickLoad,
     ) {
+        if bound == Bound::Applies {
+            let records = frames.iter().map(|frame| frame.record_count() as u32);
+            self.pressure_meter.note_inputs(records.fold(0, u32::saturating_add));
+        }
         frames.retain_mut(|frame| self.admits(frame));
         let mut waves = self.waves.take().unwrap_or_default();
         let mut fetched = 0;
@@ -76,6 +80,7 @@ impl Worker {
     }
 
     /// Takes a frame's stamp. Says whether what is left of the frame is to be delivered here.
+    #[inline(always)]
     fn admits(&mut self, frame: &mut Frame) -> bool {
         let (ctx, route, stamp) = (&mut self.ctx, frame.route(), frame.stamp());
         let (router, sender) = (&mut ctx.router, route.from.node);

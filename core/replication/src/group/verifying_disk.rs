@@ -30,7 +30,7 @@ impl Group {
         if self.has_moved() {
             recovery.note_moved();
         }
-        self.disk_status = DiskStatus::Recovering(recovery);
+        self.disk_status = DiskStatus::Recovering(Box::new(recovery));
         self.ask_witnesses();
     }
 

@@ -16,7 +16,7 @@ const MAX_INGESTING: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct SnapshotReceiver {
-    download: Option<Download>,
+    download: Option<Box<Download>>,
 }
 
 struct Download {
@@ -51,7 +51,7 @@ impl SnapshotReceiver {
     /// The size of the snapshot that is under way. One whose source has gone holds up no other.
     pub fn bytes(&self, ctx: &Context) -> u64 {
         let is_moving = |it: &&Download| ctx.age - it.progressed_at <= ctx.tuning.catch_up_timeout;
-        self.download.as_ref().filter(is_moving).map_or(0, |download| download.bytes)
+        self.download.as_deref().filter(is_moving).map_or(0, |download| download.bytes)
     }
 
     /// Whether a snapshot at `position`, offered in `term`, should replace any that is under way.
@@ -76,7 +76,7 @@ impl SnapshotReceiver {
         // The engine may still hold chunks of an abandoned snapshot, so the counts carry on.
         let (chunks, ingested) =
             self.download.take().map_or((0, 0), |old| (old.chunks, old.ingested));
-        self.download = Some(Download {
+        self.download = Some(Box::new(Download {
             source,
             term,
             applied,
@@ -88,7 +88,7 @@ impl SnapshotReceiver {
             requested_at: None,
             retry_timeout: Duration::ZERO,
             is_installing: false,
-        });
+        }));
     }
 
     /// The request for the next chunk, if there is room for it and it has not lately been asked for.

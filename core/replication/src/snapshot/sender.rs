@@ -12,7 +12,7 @@ use crate::context::Context;
 /// Sends at most one snapshot at a time to one follower.
 #[derive(Default)]
 pub(crate) struct SnapshotSender {
-    view: Option<View>,
+    view: Option<Box<View>>,
 }
 
 struct View {
@@ -53,7 +53,7 @@ impl SnapshotSender {
     pub fn open(&mut self, ctx: &mut Context, index: u64, bytes: u64) {
         assert!(!self.is_open(), "a view would never be closed");
         let id = ctx.rng.u64(..);
-        self.view = Some(View {
+        self.view = Some(Box::new(View {
             id,
             index,
             applied: None,
@@ -61,7 +61,7 @@ impl SnapshotSender {
             opened_at: ctx.age,
             is_begun: false,
             reading: None,
-        });
+        }));
         ctx.ask_disk(DiskOp::OpenSnapshot { snapshot: id });
     }
 

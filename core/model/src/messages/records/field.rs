@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, fmt};
 
+use super::room::Room;
 use crate::{
     Blob, GroupId, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
     protocol::{Attempt, Confirmation, LeaderAck, ReadPass, RequestId, ShardAck, TxnMeta},
@@ -14,8 +15,11 @@ use crate::{
 
 /// A part of a flat record.
 pub trait Field<'a>: Copy {
-    /// Appends it.
-    fn put(&self, out: &mut Vec<u8>);
+    /// How many bytes it takes.
+    fn size(&self) -> usize;
+
+    /// Writes them.
+    fn put(&self, out: &mut Room);
 
     /// Reads one from the front of `bytes`, unless they are cut short or make no sense.
     fn take(bytes: &mut &'a [u8]) -> Option<Self>;
@@ -25,8 +29,13 @@ macro_rules! numbers {
     ($($number:ty),*) => {$(
         impl Field<'_> for $number {
             #[inline(always)]
-            fn put(&self, out: &mut Vec<u8>) {
-                out.extend_from_slice(&self.to_le_bytes());
+            fn size(&self) -> usize {
+                size_of::<$number>()
+            }
+
+            #[inline(always)]
+            fn put(&self, out: &mut Room) {
+                out.put(&self.to_le_bytes());
             }
 
             #[inline(always)]
@@ -45,7 +54,12 @@ macro_rules! fields {
     ($name:ident $(<$life:lifetime>)? { $($field:tt),* }) => {
         impl<'a> Field<'a> for $name $(<$life>)? {
             #[inline(always)]
-            fn put(&self, out: &mut Vec<u8>) {
+            fn size(&self) -> usize {
+                0 $(+ Field::size(&self.$field))*
+            }
+
+            #[inline(always)]
+            fn put(&self, out: &mut Room) {
                 $(self.$field.put(out);)*
             }
 
@@ -73,7 +87,12 @@ fields!(Member { number, steps, is_alone, time_left });
 
 impl Field<'_> for Timestamp {
     #[inline(always)]
-    fn put(&self, out: &mut Vec<u8>) {
+    fn size(&self) -> usize {
+        self.0.size()
+    }
+
+    #[inline(always)]
+    fn put(&self, out: &mut Room) {
         self.0.put(out);
     }
 
@@ -85,8 +104,13 @@ impl Field<'_> for Timestamp {
 
 impl Field<'_> for bool {
     #[inline(always)]
-    fn put(&self, out: &mut Vec<u8>) {
-        out.push((*self).into());
+    fn size(&self) -> usize {
+        1
+    }
+
+    #[inline(always)]
+    fn put(&self, out: &mut Room) {
+        out.put(&[(*self).into()]);
     }
 
     #[inline(always)]
@@ -97,7 +121,12 @@ impl Field<'_> for bool {
 
 impl<'a, T: Field<'a>> Field<'a> for Option<T> {
     #[inline(always)]
-    fn put(&self, out: &mut Vec<u8>) {
+    fn size(&self) -> usize {
+        1 + self.as_ref().map_or(0, T::size)
+    }
+
+    #[inline(always)]
+    fn put(&self, out: &mut Room) {
         self.is_some().put(out);
         if let Some(value) = self {
             value.put(out);
@@ -112,9 +141,14 @@ impl<'a, T: Field<'a>> Field<'a> for Option<T> {
 
 impl<'a> Field<'a> for &'a [u8] {
     #[inline(always)]
-    fn put(&self, out: &mut Vec<u8>) {
+    fn size(&self) -> usize {
+        size_of::<u32>() + self.len()
+    }
+
+    #[inline(always)]
+    fn put(&self, out: &mut Room) {
         (self.len() as u32).put(out);
-        out.extend_from_slice(self);
+        out.put(self);
     }
 
     #[inline(always)]
@@ -126,7 +160,12 @@ impl<'a> Field<'a> for &'a [u8] {
 
 impl<'a> Field<'a> for StepsRef<'a> {
     #[inline(always)]
-    fn put(&self, out: &mut Vec<u8>) {
+    fn size(&self) -> usize {
+        self.as_bytes().size()
+    }
+
+    #[inline(always)]
+    fn put(&self, out: &mut Room) {
         self.as_bytes().put(out);
     }
 
@@ -138,7 +177,12 @@ impl<'a> Field<'a> for StepsRef<'a> {
 
 impl<'a> Field<'a> for OutputsRef<'a> {
     #[inline(always)]
-    fn put(&self, out: &mut Vec<u8>) {
+    fn size(&self) -> usize {
+        self.as_bytes().size()
+    }
+
+    #[inline(always)]
+    fn put(&self, out: &mut Room) {
         self.as_bytes().put(out);
     }
 
@@ -149,16 +193,25 @@ impl<'a> Field<'a> for OutputsRef<'a> {
 }
 
 impl Field<'_> for Confirmation {
-    #[inline]
-    fn put(&self, out: &mut Vec<u8>) {
+    #[inline(always)]
+    fn size(&self) -> usize {
+        1 + match self {
+            Confirmation::ReadIndex => 0,
+            Confirmation::FollowerAsked(node) => node.size(),
+            Confirmation::AckRequired(ack) => ack.size(),
+        }
+    }
+
+    #[inline(always)]
+    fn put(&self, out: &mut Room) {
         match self {
-            Confirmation::ReadIndex => out.push(0),
+            Confirmation::ReadIndex => out.put(&[0]),
             Confirmation::FollowerAsked(node) => {
-                out.push(1);
+                out.put(&[1]);
                 node.put(out);
             }
             Confirmation::AckRequired(ack) => {
-                out.push(2);
+                out.put(&[2]);
                 ack.put(out);
             }
         }
@@ -176,14 +229,19 @@ impl Field<'_> for Confirmation {
 }
 
 impl Field<'_> for ReadPass {
-    fn put(&self, out: &mut Vec<u8>) {
+    #[inline(always)]
+    fn size(&self) -> usize {
+        1 + if let ReadPass::Expiring(through) = self { through.size() } else { 0 }
+    }
+
+    fn put(&self, out: &mut Room) {
         match self {
-            ReadPass::Alone => out.push(0),
-            ReadPass::First => out.push(1),
-            ReadPass::Second => out.push(2),
-            ReadPass::GuardCheck => out.push(3),
+            ReadPass::Alone => out.put(&[0]),
+            ReadPass::First => out.put(&[1]),
+            ReadPass::Second => out.put(&[2]),
+            ReadPass::GuardCheck => out.put(&[3]),
             ReadPass::Expiring(through) => {
-                out.push(4);
+                out.put(&[4]);
                 through.put(out);
             }
         }
@@ -266,9 +324,19 @@ impl<'a, T: Item> List<'a, T> {
 
 impl<'a, T: Item> Field<'a> for List<'a, T> {
     #[inline(always)]
-    fn put(&self, out: &mut Vec<u8>) {
+    fn size(&self) -> usize {
+        size_of::<u32>() + self.len() * T::BYTES
+    }
+
+    #[inline(always)]
+    fn put(&self, out: &mut Room) {
         ((self.len() * T::BYTES) as u32).put(out);
-        self.iter().for_each(|item| item.put(out));
+        for item in self.items {
+            item.put(out);
+        }
+        if !self.bytes.is_empty() {
+            out.put(self.bytes);
+        }
     }
 
     #[inline(always)]
@@ -312,9 +380,13 @@ impl<'a> Names<'a> {
 
 impl<'a> Field<'a> for Names<'a> {
     #[cold]
-    fn put(&self, out: &mut Vec<u8>) {
-        let length: usize = self.iter().map(|name| size_of::<u32>() + name.len()).sum();
-        (length as u32).put(out);
+    fn size(&self) -> usize {
+        size_of::<u32>() + self.iter().map(|name| name.size()).sum::<usize>()
+    }
+
+    #[cold]
+    fn put(&self, out: &mut Room) {
+        ((self.size() - size_of::<u32>()) as u32).put(out);
         self.iter().for_each(|name| name.put(out));
     }
 

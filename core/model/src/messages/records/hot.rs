@@ -8,7 +8,9 @@ mod owned;
 use super::{
     Encode, List, Names,
     field::{Field, fields},
-    kind, write_record,
+    kind,
+    room::Room,
+    write_flat,
 };
 #[cfg(doc)]
 use crate::protocol::{ToCoordinator, ToShard};
@@ -54,7 +56,8 @@ macro_rules! views {
             #[inline]
             fn write(&self, from: Endpoint, to: Endpoint, out: &mut Vec<u8>) -> Handling {
                 let handling: fn(&Self) -> Handling = $handling;
-                write_record([from, to], (Self::KIND, handling(self)), out, |out| self.put(out))
+                let form = (Self::KIND, handling(self));
+                write_flat([from, to], form, Field::size(self), out, |out| self.put(out))
             }
         })*
 

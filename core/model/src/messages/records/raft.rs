@@ -12,6 +12,7 @@ use super::{
     Encode, HEAD_BYTES,
     field::{Field, fields},
     head, kind,
+    room::Room,
 };
 use crate::{
     Endpoint, ReplicaId,
