@@ -18,7 +18,7 @@ use tallyport_model::{
     disk::{DiskCompletion, DiskCondition},
     placement::{Assignment, LeaderStatus, Participation, StallCause},
     protocol::{Attempt, Confirmation, LeaderAck, ToCoordinator, ToShard},
-    records::ToShardRef,
+    records::{FlatRaft, ToShardRef},
     replication, verify,
 };
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
@@ -195,7 +195,7 @@ impl Replica {
         self.raft.participation() == Participation::Diverged
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn receive_raft_message(&mut self, from: NodeId, message: replication::Message) {
         let _activity = self.enter();
         // A rebuilt group must overwrite nothing here before the log has been compared with its cut.
@@ -512,11 +512,23 @@ impl Replica {
 
     #[inline(never)]
     fn carry_out_raft_effects(&mut self, ctx: &mut WorkerContext) {
+        let endpoint = Endpoint::Group(self.group);
         let (mut elected, mut deposed) = (false, false);
         let id = self.id();
         for effect in self.raft.effects() {
             match effect {
-                RaftEffect::Send { to, message } => ctx.router.send_raft(self.group, to, message),
+                RaftEffect::Send { to: node, ref message }
+                    if let Some(flat) = FlatRaft::of(message) =>
+                {
+                    ctx.router.send_flat(endpoint, Address { node, endpoint }, &flat);
+                }
+                RaftEffect::Send { to: node, message } => {
+                    ctx.router.send(
+                        endpoint,
+                        Address { node, endpoint },
+                        Message::Replication(message),
+                    );
+                }
                 RaftEffect::Disk(request) => {
                     ctx.metrics_sampler.note_disk_request(&request, ctx.router.now());
                     ctx.router.emit(Effect::Disk(request));

@@ -147,7 +147,7 @@ impl ReplicaSet {
     }
 
     /// Gives a replica a message of Raft's, whose entries are charged before the next is taken.
-    #[inline]
+    #[inline(always)]
     pub fn receive_raft_message(
         &mut self,
         group: GroupId,

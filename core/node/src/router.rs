@@ -8,12 +8,11 @@ mod post;
 use std::{collections::VecDeque, time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure,
+    Address, Clock, Endpoint, Instant, Message, NodeId, Pressure,
     event::Event,
     frame::{Frame, FramePool, Stamp, WorkerId},
     placement::HistoryId,
-    records::{Encode, FlatRaft, Outgoing, Recipient, Record},
-    replication,
+    records::{Encode, Outgoing, Recipient, Record},
     told_time::SentTimes,
     transport::Handling,
     wall_time::Witnesses,
@@ -119,16 +118,6 @@ impl Router {
     pub fn send_flat(&mut self, from: Endpoint, to: Address, view: &impl Encode) {
         self.post.push(from, to, view, Handling::empty());
         self.seal_closed();
-    }
-
-    /// Sends a message from one replica of a group to another.
-    #[inline]
-    pub fn send_raft(&mut self, group: GroupId, node: NodeId, message: replication::Message) {
-        let endpoint = Endpoint::Group(group);
-        match FlatRaft::of(&message) {
-            Some(flat) => self.send_flat(endpoint, Address { node, endpoint }, &flat),
-            None => self.send(endpoint, Address { node, endpoint }, Message::Replication(message)),
-        }
     }
 
     /// Sends a message that is a record already.
@@ -270,8 +259,12 @@ impl Router {
 
     /// Seals the frames for other workers, which come last.
     pub fn effects(&mut self) -> Drain<'_, Effect> {
-        self.post.close_others();
-        self.seal_closed();
+        if self.post.has_others() {
+            let (stamp, sent) = (self.stamp(), &mut self.counters.sent);
+            let frames = self.post.take_others().map(|open| open.seal(&stamp));
+            let counted = frames.inspect(|frame| *sent += frame.record_count() as u64);
+            self.effects.extend(counted.map(Effect::Send));
+        }
         self.effects.drain(..)
     }
 }

@@ -53,7 +53,8 @@ pub(crate) struct Applier {
 struct Gathered {
     bodies: Vec<Bytes>,
     bytes: usize,
-    since: Instant,
+    /// When it is old enough to be sent.
+    due: Instant,
 }
 
 struct Checkpoint {
@@ -151,7 +152,7 @@ impl Applier {
         let next = self.next.get_or_insert_with(|| Gathered {
             bodies: Vec::new(),
             bytes: 0,
-            since: ctx.age,
+            due: ctx.age + ctx.tuning.checkpoint_interval,
         });
         match kind {
             EntryKind::Rows if body.is_empty() => {}
@@ -173,7 +174,7 @@ impl Applier {
     #[inline]
     pub fn is_checkpoint_due(&self, ctx: &Context, backlog_limit: usize) -> bool {
         self.next.as_ref().is_some_and(|next| {
-            let is_old = ctx.age - next.since >= ctx.tuning.checkpoint_interval;
+            let is_old = ctx.age >= next.due;
             next.bytes >= checkpoint_bytes(ctx, backlog_limit) || is_old && self.pending.is_empty()
         })
     }

@@ -14,7 +14,7 @@ use tallyport_model::{
     verify,
 };
 
-use crate::context::Context;
+use crate::{api::Effect, context::Context};
 
 /// Messages that may wait for the disk. Beyond this new ones are lost, as a network might lose them.
 const MAX_HELD: usize = 256;
@@ -239,6 +239,10 @@ impl LogWriter {
             }
         }
         while let Some((_, message)) = self.held.pop_front_if(|held| held.0 <= write) {
+            // mutant: one_acceptance_for_a_sync
+            if ctx.effects.last().is_some_and(|earlier| implies(&message, earlier)) {
+                ctx.effects.pop();
+            }
             ctx.post(message);
         }
     }
@@ -253,4 +257,13 @@ impl LogWriter {
         verify!(self.held.is_empty() || !self.pending.is_empty(), "a message waits for no write");
         Ok(())
     }
+}
+
+/// Whether the `later` message is an acceptance that says all that the `earlier` one does.
+#[inline]
+fn implies(later: &Message, earlier: &Effect) -> bool {
+    let Effect::Send { message: earlier, .. } = earlier else { return false };
+    matches!((&earlier.body, &later.body),
+        (Body::AppendAccepted { index: first }, Body::AppendAccepted { index: second }) if first <= second)
+        && (later.to, later.term) == (earlier.to, earlier.term)
 }

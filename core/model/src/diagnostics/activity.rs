@@ -73,7 +73,13 @@ pub struct Scope(());
 /// Enters the work of a replica whose log is committed up to `log_index`.
 #[inline]
 pub fn enter_replica(group: GroupId, log_index: u64) -> Scope {
-    enter(REPLICA, [group.0.into(), log_index, 0, 0], &[])
+    // A turn enters replicas dozens of times, so this writes only what describes one.
+    let write = |frame: &Frame| {
+        frame.kind.store(REPLICA, Relaxed);
+        frame.numbers[0].store(group.0.into(), Relaxed);
+        frame.numbers[1].store(log_index, Relaxed);
+    };
+    enter_with(write)
 }
 
 /// Enters the handling of a client's command, whose name comes from the command table.
@@ -116,10 +122,15 @@ struct Frame {
 
 #[inline]
 fn enter(kind: u64, numbers: [u64; 4], text: &[u8]) -> Scope {
+    enter_with(|frame| frame.set(kind, numbers, text))
+}
+
+#[inline(always)]
+fn enter_with(write: impl FnOnce(&Frame)) -> Scope {
     CURRENT.with(|current| {
         let depth = current.depth.load(Relaxed);
         if let Some(frame) = current.frames.get(depth) {
-            frame.set(kind, numbers, text);
+            write(frame);
         }
         current.depth.store(depth + 1, Relaxed);
     });

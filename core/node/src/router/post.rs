@@ -146,17 +146,28 @@ impl Post {
 
     /// Closes the frames for all other workers.
     pub fn close_others(&mut self) {
-        if self.open.len() > 1 {
-            self.places.fill(0);
-            self.keys.truncate(1);
-            self.closed.extend(self.open.drain(1..).filter(|frame| !frame.is_empty()));
-        }
+        let mut closed = std::mem::take(&mut self.closed);
+        closed.extend(self.take_others());
+        self.closed = closed;
+    }
+
+    #[inline]
+    pub fn has_others(&self) -> bool {
+        self.open.len() > 1
+    }
+
+    /// Gives up the frames for all other workers.
+    #[inline]
+    pub fn take_others(&mut self) -> impl Iterator<Item = OpenFrame> {
+        self.places.fill(0);
+        self.keys.truncate(1);
+        self.open.drain(1..).filter(|frame| !frame.is_empty())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Timestamp, protocol::RequestId, records::AckRequest};
+    use tallyport_model::{Slot, Timestamp, protocol::Attempt, records::Resolved};
 
     use super::*;
 
@@ -166,10 +177,11 @@ mod tests {
             let mut post = Post::new(WorkerId { node: NodeId(0), index: 0, of: 4 });
             let receivers = (1..=nodes).flat_map(|node| (0..4).map(move |index| (node, index)));
             for number in 0..3 {
-                let request_id = RequestId { issued_at: Timestamp(number), incarnation: 0 };
+                let attempt = Attempt { start_ts: Timestamp(number), incarnation: 0 };
+                let message = Resolved { attempt, participant: Slot(0) };
                 for (node, index) in receivers.clone() {
                     let to = Address { node: NodeId(node), endpoint: Endpoint::Coordinator(index) };
-                    post.push(Endpoint::Agent, to, &AckRequest { request_id }, Handling::empty());
+                    post.push(Endpoint::Agent, to, &message, Handling::empty());
                 }
             }
             post.close_others();

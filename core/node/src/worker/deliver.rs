@@ -3,6 +3,7 @@
 //! What holds for a whole frame is checked once. The flat records of all the frames that have arrived
 //! are then [put in order](super::waves), and opened a few at a time so that their keys can be [fetched](Prefetch) together.
 
+use smallvec::SmallVec;
 use tallyport_model::{
     Address, Endpoint, GroupId, Message,
     frame::Frame,
@@ -21,6 +22,15 @@ use crate::{QuickLoad, replica, replica::Replica};
 
 /// The most records whose keys are fetched together.
 const LOOK_AHEAD: usize = 32;
+
+type Views<T> = SmallVec<[Option<T>; LOOK_AHEAD]>;
+
+/// Room for one more view, to be built in place.
+#[inline(always)]
+fn next_view<T>(views: &mut Views<T>) -> &mut Option<T> {
+    views.push(None);
+    views.last_mut().expect("one was just added")
+}
 
 /// Whether messages for shards count against the turn's [bound](crate::admission::backlog).
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,6 +58,7 @@ impl Worker {
             let is_for_here = frame.route().to.node == self.ctx.router.node;
             let mut records = frame.records();
             while let (left, Some(record)) = (records.bytes_left(), records.next()) {
+                let spot = Spot { frame: nth as u32, left: left as u32 };
                 // A node that wants to join contacts the agent without knowing whose it is.
                 if !(is_for_here || record.to == Endpoint::Agent)
                     || !self.ctx.router.owns(record.to)
@@ -55,8 +66,8 @@ impl Worker {
                     self.ctx.router.counters.dropped += 1;
                 } else if record.is_for_shard() && bound == Bound::Applies && !self.backlog.admits()
                 {
-                    self.backlog.hold(frame, record, &mut self.ctx.router.counters);
-                } else if waves.push(record.kind(), Spot { frame: nth as u32, left: left as u32 }) {
+                    self.hold(frames, spot);
+                } else if waves.push(record.kind(), spot) {
                     if let Endpoint::Group(group) = record.to {
                         self.replica_set.prefetch(group, &mut fetched);
                     }
@@ -69,7 +80,7 @@ impl Worker {
                     if record.is_for_shard() || record.is_for_coordinator() {
                         self.deliver_waves(frames, &mut waves, quick_load);
                     }
-                    let is_taken = self.deliver_other(Arrival { frame, record });
+                    let is_taken = self.deliver_other(frames, spot);
                     self.ctx.router.counters.dropped += u64::from(!is_taken);
                 }
             }
@@ -77,6 +88,12 @@ impl Worker {
         self.deliver_waves(frames, &mut waves, quick_load);
         self.waves = Some(waves);
         frames.drain(..).for_each(|frame| self.ctx.router.frame_pool().put(frame));
+    }
+
+    #[cold]
+    fn hold(&mut self, frames: &[Frame], spot: Spot) {
+        let Arrival { frame, record } = spot.open(frames);
+        self.backlog.hold(frame, record, &mut self.ctx.router.counters);
     }
 
     /// Takes a frame's stamp. Says whether what is left of the frame is to be delivered here.
@@ -140,8 +157,9 @@ impl Worker {
 
     #[inline(never)]
     fn deliver_replies(&mut self, frames: &[Frame], spots: &[Spot]) {
-        let mut views = [const { None }; LOOK_AHEAD];
-        for (spot, view) in spots.iter().zip(&mut views) {
+        let mut views = Views::new();
+        for spot in spots {
+            let view = next_view(&mut views);
             spot.open(frames).record.open_for_coordinator(view);
             view.iter().for_each(|reply| self.ctx.coordinator_host.prefetch(reply));
         }
@@ -156,10 +174,10 @@ impl Worker {
 
     #[inline(never)]
     fn deliver_requests(&mut self, frames: &[Frame], spots: &[Spot], quick_load: &mut QuickLoad) {
-        let (mut views, mut opened) = ([const { None }; LOOK_AHEAD], 0);
+        let mut views = Views::new();
         for (nth, spot) in spots.iter().enumerate() {
-            if nth == opened {
-                opened += self.open_requests(frames, &spots[nth..], &mut views[nth..]);
+            if nth == views.len() {
+                self.open_requests(frames, &spots[nth..], &mut views);
             }
             let it = spot.open(frames);
             let is_taken = views[nth].as_mut().is_some_and(|view| {
@@ -169,19 +187,19 @@ impl Worker {
         }
     }
 
-    /// Opens the first few requests and fetches what they will use. Returns how many those are.
+    /// Opens the first few requests and fetches what they will use.
     #[inline(never)]
     fn open_requests<'a>(
         &self,
         frames: &'a [Frame],
         spots: &[Spot],
-        views: &mut [Option<ToShardRef<'a>>],
-    ) -> usize {
-        let (mut prefetch, mut count) = (Prefetch::default(), 0);
-        for (spot, view) in spots.iter().zip(views) {
-            let record = spot.open(frames).record;
+        views: &mut Views<ToShardRef<'a>>,
+    ) {
+        let mut prefetch = Prefetch::default();
+        for spot in spots {
+            let (record, view) = (spot.open(frames).record, next_view(views));
             record.open_for_shard(view);
-            count += 1;
+
             if let (Endpoint::Group(shard), Some(request)) = (record.to, view)
                 && let Some(leader) = self.replica_set.get(shard).and_then(Replica::shard_leader)
             {
@@ -192,7 +210,6 @@ impl Worker {
             }
         }
         prefetch.run();
-        count
     }
 
     /// Gives a flat message to a shard. Anything may arrive from the network, so here and below only the
@@ -260,7 +277,8 @@ impl Worker {
 
     /// Decodes a message that has no view, and gives it to its receiver.
     #[inline(never)]
-    fn deliver_other(&mut self, arrival: Arrival) -> bool {
+    fn deliver_other(&mut self, frames: &[Frame], spot: Spot) -> bool {
+        let arrival = spot.open(frames);
         let (from, Arrival { frame, record }) = (arrival.sender(), arrival);
         let (ctx, to, stamp) = (&mut self.ctx, record.to, frame.stamp());
         let Ok(message) = record.message() else { return false };

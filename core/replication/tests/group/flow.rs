@@ -1,6 +1,8 @@
 //! Appends that are slow are not sent again, and appends that are lost are.
 
-use crate::harness::Harness;
+use tallyport_model::replication::{Body, Message};
+
+use crate::harness::{Harness, replica};
 
 const LARGE: usize = 1 << 20;
 
@@ -140,4 +142,23 @@ fn a_leader_reads_back_what_its_majority_needs_before_what_its_own_engine_does()
     harness.within(1000, |harness| harness.committed.contains(&row));
     assert!(harness.group(0).last_stored() < 400, "the commit has waited for the engine");
     harness.within(3000, |harness| harness.has_everything(0));
+}
+
+#[test]
+fn a_follower_answers_once_for_all_the_appends_that_one_sync_saves() {
+    let mut harness = Harness::new();
+    harness.run(100);
+    harness.nodes[1].disk.log_stalled = true;
+    harness.write(3);
+    harness.nodes[1].disk.log_stalled = false;
+    let last = harness.report(1).last_index;
+    for _ in 0..3 {
+        for done in harness.nodes[1].disk.run() {
+            harness.group(1).disk_done(replica(1), done);
+        }
+    }
+    let sent = harness.sent_once_written(1);
+    assert!(
+        matches!(sent[..], [Message { body: Body::AppendAccepted { index }, .. }] if index == last)
+    );
 }
