@@ -1,6 +1,6 @@
 # What an entry, a frame and a turn cost
 
-@SUMMARY@
+**Tallyport has a Raft of its own, and does less for each record, frame and visit to a replica.**
 
 ## The problem
 
@@ -45,5 +45,3 @@ Sixteen of those failed at first, all for one reason: raft-rs keeps a `Progress`
 - A ReadIndex round gives neither side's group a turn.
 - All that belongs to successions, transfers, splits and recoveries is behind one test, so a follower's visit is little more than its Raft turn.
 - **A cliff that nobody had measured:** once a member has rebooted, its group's appends and acceptances carry incarnations for good. Those went as postcard, and are now flat.
-
-@FIGURES@
