@@ -184,6 +184,7 @@ impl Contents {
     #[cfg(test)]
     pub fn keep_counts_of(&mut self, neighbours: &[NodeId]) {
         self.log.sync_clock.counts.retain(|node, _| neighbours.contains(node));
+        self.hearsay = Default::default();
     }
 
     pub fn node_record(&mut self) -> Option<&mut bytes::Bytes> {
