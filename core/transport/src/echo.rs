@@ -25,6 +25,16 @@ pub(crate) struct Pace {
     pub queueing: Duration,
     /// How much longer than usual a reply may take, because the whole cluster is late.
     pub grace: Duration,
+    /// The median of its links' round trips.
+    pub usual_nanos: u64,
+}
+
+impl Pace {
+    /// Going round a link adds to the load, so a late cluster is slow to doubt one.
+    #[inline]
+    pub fn has_doubt(&self, doubted_at: Instant, now: Instant) -> bool {
+        now > doubted_at && now - doubted_at > 2 * self.grace
+    }
 }
 
 pub(crate) struct Echo {
@@ -149,13 +159,12 @@ impl Echo {
 
     /// From when the link will be in doubt, unless an answer comes first.
     pub fn doubted_at(&self) -> Instant {
-        let doubted = |since: Instant| since.max(self.answered.1) + self.round_trip.doubted_after();
-        self.unanswered.front().map_or(NEVER, |it| doubted(it.0))
+        self.silent_since().map_or(NEVER, |since| since + self.round_trip.doubted_after())
     }
 
-    /// For how long an answer has been awaited with none coming. Packets that answer nothing new do
+    /// Since when an answer has been awaited with none coming. Packets that answer nothing new do
     /// not end a silence, since a link may work one way only.
-    pub fn silence(&self, now: Instant) -> Duration {
-        self.unanswered.front().map_or(Duration::ZERO, |it| now - it.0.max(self.answered.1))
+    pub fn silent_since(&self) -> Option<Instant> {
+        self.unanswered.front().map(|it| it.0.max(self.answered.1))
     }
 }

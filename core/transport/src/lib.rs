@@ -19,6 +19,7 @@
 mod api;
 mod budget;
 mod echo;
+mod gauge;
 mod lateness;
 mod layout;
 mod limits;

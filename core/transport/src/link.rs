@@ -11,6 +11,7 @@ use tallyport_model::{
 use crate::{
     budget::{Budget, Reassembly},
     echo::{Echo, Pace},
+    gauge::Gauge,
     lateness::Sample,
     limits::{
         BROKEN_AFTER, CROSSED_DIALS, IDLE, NEVER, NEWS_GAP, PACKET_BYTES, PADDING_BYTES,
@@ -152,14 +153,10 @@ impl Link {
         }
     }
 
-    pub fn is_peer_weak(&self) -> bool {
-        self.connection().is_some_and(|it| it.peer_condition.is_weak)
-    }
-
-    /// Whether it is dead or in doubt. Going round it adds to the load, so a late cluster is slow to doubt.
+    /// Whether it is dead or in doubt.
     #[inline]
     pub fn is_failing(&self, pace: &Pace, now: Instant) -> bool {
-        !self.is_trusted || now > self.doubted_at && now - self.doubted_at > 2 * pace.grace
+        !self.is_trusted || pace.has_doubt(self.doubted_at, now)
     }
 
     /// The node through which its peer is heard, once that has gone on for long enough to call it broken.
@@ -212,7 +209,7 @@ impl Link {
         let (silence, round_trip) = match &self.state {
             State::Closed => return false,
             State::Dialling { since } => (now - *since, &RoundTrip::UNKNOWN),
-            State::Open(it) => (it.echo.silence(now), &it.echo.round_trip),
+            State::Open(it) => (now - it.echo.silent_since().unwrap_or(now), &it.echo.round_trip),
         };
         silence > round_trip.dead_after() + 2 * pace.grace
     }
@@ -223,24 +220,26 @@ impl Link {
         mem::take(&mut self.queue)
     }
 
-    /// How far the peer is behind, on a node whose links usually have such a round trip. A longer one
-    /// counts only beyond twice that, since zones differ.
-    pub fn lateness(&self, usual: Duration, now: Instant) -> Duration {
-        let Some(Connection { echo, .. }) = self.connection() else { return SILENCE.0 };
-        let mut lateness = Duration::ZERO;
-        // mutant: grid_passes_slow_relays
-        lateness += echo.round_trip.usual().saturating_sub(usual * 2);
-        // mutant: grid_passes_silent_relays
-        if echo.silence(now) > echo.round_trip.overdue_after() {
-            lateness += echo.silence(now);
+    pub fn gauge(&self, pace: &Pace) -> Gauge {
+        let mut gauge = Gauge {
+            round_trip: SILENCE.0.as_nanos() as u64,
+            silent_since: NEVER,
+            overdue_at: NEVER,
+            doubted_at: if self.is_trusted { self.doubted_at } else { Instant(0) },
+            free_at: Instant(0),
+            is_weak: false,
+        };
+        if let Some(Connection { echo, peer_condition, .. }) = self.connection() {
+            gauge.round_trip = echo.round_trip.usual().as_nanos() as u64;
+            if let Some(since) = echo.silent_since() {
+                (gauge.silent_since, gauge.overdue_at) =
+                    (since, since + echo.round_trip.overdue_after());
+            }
+            let next = echo.next_write(self.queue.has_raft(), pace).max(self.used_at);
+            gauge.free_at = Instant(next.0 + self.queue.bytes() as u64 * NANOS_PER_BYTE);
+            gauge.is_weak = peer_condition.is_weak;
         }
-        lateness
-    }
-
-    /// How long a frame would wait here to be written.
-    pub fn wait(&self, pace: &Pace, now: Instant) -> Duration {
-        let next = self.connection().map(|it| it.echo.next_write(self.queue.has_raft(), pace));
-        next.unwrap_or(now) - now + Duration::from_nanos(self.queue.bytes() as u64 * NANOS_PER_BYTE)
+        gauge
     }
 
     /// When it should next be written.
@@ -259,7 +258,7 @@ impl Link {
     pub fn write(
         &mut self,
         packet: &mut Vec<u8>,
-        (news, pool): (&News, &mut FramePool),
+        news: &News,
         condition: Condition,
         now: Instant,
     ) -> bool {
@@ -281,7 +280,7 @@ impl Link {
         if self.queue.bytes() > 0 {
             self.used_at = now;
         }
-        self.queue.fill(packet, (echo.in_flight(), echo.round_trip.window()), pool);
+        self.queue.fill(packet, (echo.in_flight(), echo.round_trip.window()));
         let asks = Head::has_items(packet) || echo.probe_due() <= now;
         let answer = echo.write(asks, packet.len(), now);
         Head { asks, is_kept, is_bridge, condition, answer }.write(packet);

@@ -3,17 +3,19 @@
 //! A link that is borrowed to be changed is looked at in the next poll. The others cost that poll one
 //! comparison each.
 
-use std::ops::Index;
+use std::{cell::Cell, ops::Index};
 
 use tallyport_model::{Instant, NodeId};
 
-use crate::{limits::NEVER, link::Link};
+use crate::{echo::Pace, gauge::Gauge, limits::NEVER, link::Link, queue::Queue};
 
 #[derive(Default)]
 pub(crate) struct Links {
     peers: Vec<NodeId>,
     links: Vec<Link>,
     due: Vec<Instant>,
+    /// Each is read from its link when it is first wanted, and kept until that changes by more than a frame.
+    gauges: Vec<Cell<Option<Gauge>>>,
 }
 
 impl Links {
@@ -40,7 +42,23 @@ impl Links {
     #[inline]
     pub fn at_mut(&mut self, place: usize) -> &mut Link {
         self.due[place] = Instant(0);
+        self.gauges[place].set(None);
         &mut self.links[place]
+    }
+
+    #[inline]
+    pub fn queue_at(&mut self, place: usize) -> &mut Queue {
+        self.due[place] = Instant(0);
+        &mut self.links[place].queue
+    }
+
+    #[inline]
+    pub fn gauge_at(&self, place: usize, pace: &Pace) -> Gauge {
+        self.gauges[place].get().unwrap_or_else(|| {
+            let gauge = self.links[place].gauge(pace);
+            self.gauges[place].set(Some(gauge));
+            gauge
+        })
     }
 
     pub fn get_or_insert(&mut self, peer: NodeId, new: impl FnOnce() -> Link) -> &mut Link {
@@ -48,6 +66,7 @@ impl Links {
             self.peers.insert(place, peer);
             self.links.insert(place, new());
             self.due.insert(place, NEVER);
+            self.gauges.insert(place, Cell::new(None));
             place
         });
         self.at_mut(place)
@@ -58,6 +77,7 @@ impl Links {
             self.peers.remove(place);
             self.links.remove(place);
             self.due.remove(place);
+            self.gauges.remove(place);
         }
     }
 
@@ -67,6 +87,7 @@ impl Links {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (NodeId, &mut Link)> {
         self.touch_all();
+        self.gauges.fill(Cell::new(None));
         self.peers.iter().copied().zip(&mut self.links)
     }
 
@@ -79,17 +100,22 @@ impl Links {
         self.due.fill(Instant(0));
     }
 
-    /// Has `serve` look at each link that is due and say when it next will be. Returns the earliest.
+    /// Has `serve` look at each link that is due, and say when it next will be and whether it was written.
+    /// Returns the earliest of those times.
     #[inline]
     pub fn serve_due(
         &mut self,
         now: Instant,
-        mut serve: impl FnMut(NodeId, &mut Link) -> Instant,
+        mut serve: impl FnMut(NodeId, &mut Link) -> (Instant, bool),
     ) -> Instant {
         let mut next = NEVER;
         for (place, due) in self.due.iter_mut().enumerate() {
             if *due <= now {
-                *due = serve(self.peers[place], &mut self.links[place]);
+                let was_written;
+                (*due, was_written) = serve(self.peers[place], &mut self.links[place]);
+                if was_written {
+                    self.gauges[place].set(None);
+                }
             }
             next = next.min(*due);
         }

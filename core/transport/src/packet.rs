@@ -100,16 +100,18 @@ impl Item {
     /// Appends an item, whose body is the trail, if it has one, and then `rest`.
     #[inline]
     pub fn write(self, trail: Option<&Trail>, rest: &[u8], packet: &mut Vec<u8>) {
-        let length = trail.map_or(0, |it| 1 + size_of_val(it.relays())) + rest.len();
-        let [a, b, c, d] = (length as u32).to_le_bytes();
-        packet.extend_from_slice(&[self as u8, a, b, c, d]);
-        if let Some(trail) = trail {
-            packet.push(trail.count);
-            packet.extend(trail.relays().iter().flat_map(|relay| relay.0.to_le_bytes()));
+        let [a, b, c, d] = ((trail.map_or(0, Trail::size) + rest.len()) as u32).to_le_bytes();
+        match trail {
+            Some(trail) => {
+                packet.extend_from_slice(&[self as u8, a, b, c, d, trail.count]);
+                trail.relays().for_each(|relay| packet.extend_from_slice(&relay.0.to_le_bytes()));
+            }
+            None => packet.extend_from_slice(&[self as u8, a, b, c, d]),
         }
         packet.extend_from_slice(rest);
     }
 
+    #[inline]
     pub fn take<'a>(bytes: &mut &'a [u8]) -> Result<(Item, &'a [u8]), Malformed> {
         let ([kind], length) = (take(bytes)?, u32::from_le_bytes(take(bytes)?));
         let item = Item::ALL.get(usize::from(kind)).copied();
@@ -128,8 +130,18 @@ pub(crate) struct Trail {
 impl Trail {
     pub const EMPTY: Trail = Trail { relays: [NodeId(0); _], count: 0 };
 
-    pub fn relays(&self) -> &[NodeId] {
-        &self.relays[..self.count.into()]
+    #[inline]
+    pub fn relays(&self) -> impl Iterator<Item = NodeId> {
+        self.relays[..self.count.into()].iter().copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// Its length in a packet.
+    pub fn size(&self) -> usize {
+        1 + usize::from(self.count) * size_of::<NodeId>()
     }
 
     /// The number of the hop that the frame is on.
@@ -144,12 +156,14 @@ impl Trail {
         Some(self)
     }
 
+    #[inline]
     pub fn take(bytes: &mut &[u8]) -> Result<Trail, Malformed> {
-        let [count] = take(bytes)?;
-        (0..count).try_fold(Trail::EMPTY, |trail, _| {
-            let relay = NodeId(u64::from_le_bytes(take(bytes)?));
-            trail.through(relay).ok_or_else(|| Malformed::new("a frame has taken too many hops"))
-        })
+        let ([count], mut relays) = (take(bytes)?, Trail::EMPTY.relays);
+        let passed = relays.get_mut(..count.into());
+        for relay in passed.ok_or_else(|| Malformed::new("a frame has taken too many hops"))? {
+            *relay = NodeId(u64::from_le_bytes(take(bytes)?));
+        }
+        Ok(Trail { relays, count })
     }
 }
 

@@ -12,11 +12,11 @@
 //! nodes may ask for one over and over. So that a slow link cannot keep the others' room, it gives up a page
 //! that has come too late, even if it has written part of it. A page of a backup is treated as a huge one.
 
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, iter, mem};
 
 use tallyport_model::{
     Instant, coverage,
-    frame::FramePool,
+    frame::{Frame, FramePool},
     records::Record,
     transport::{Handling, QueueLimits},
 };
@@ -27,39 +27,69 @@ use crate::{
         HUGE_PAGE_BYTES, LONGEST_RIDE_WAIT, PACKET_BYTES, PAGE_LIFETIME, SMALL_ALLOWANCE_BYTES,
         Settings, WINDOW_BYTES,
     },
-    packet::{Item, Parcel},
+    packet::{Item, Parcel, Trail},
 };
 
-/// Frames that are written whole.
+/// Frames that are written whole. They wait as a packet's items, so a write is one copy and no frame's
+/// buffer goes cold.
 #[derive(Default)]
 struct Lane {
-    parcels: VecDeque<Parcel>,
+    items: Vec<u8>,
+    /// Where the first that has yet to be written begins.
+    start: usize,
+    /// The bytes of the frames themselves.
     bytes: usize,
 }
 
 impl Lane {
     /// Says whether all of the frame was taken.
     #[inline]
-    fn push(&mut self, Parcel { frame, trail }: Parcel, limits: &QueueLimits) -> bool {
+    fn push(
+        &mut self,
+        Parcel { frame, trail }: Parcel,
+        limits: &QueueLimits,
+        pool: &mut FramePool,
+    ) -> bool {
         let size = frame.size();
         // mutant: grid_queue_is_bounded
         let Some(frame) = limits.admit(frame, self.bytes) else { return false };
         let taken = frame.size();
         self.bytes += taken;
-        self.parcels.push_back(Parcel { frame, trail });
+        Item::Frame.write(Some(&trail), frame.as_bytes(), &mut self.items);
+        pool.put(frame);
         taken == size
     }
 
     /// Moves frames to `packet` until it has `end` bytes.
     #[inline]
-    fn fill(&mut self, packet: &mut Vec<u8>, end: usize, pool: &mut FramePool) {
-        while packet.len() < end
-            && let Some(Parcel { frame, trail }) = self.parcels.pop_front()
-        {
-            self.bytes -= frame.size();
-            Item::Frame.write(Some(&trail), frame.as_bytes(), packet);
-            pool.put(frame);
+    fn fill(&mut self, packet: &mut Vec<u8>, end: usize) {
+        let (first, room) = (self.start, end.saturating_sub(packet.len()));
+        if self.items.len() - first <= room {
+            (self.start, self.bytes) = (self.items.len(), 0);
         }
+        while self.start - first < room && self.pop().is_some() {}
+        packet.extend_from_slice(&self.items[first..self.start]);
+        if self.start > 0 && 2 * self.start >= self.items.len() {
+            self.items.drain(..mem::take(&mut self.start));
+            self.items.shrink_to(PACKET_BYTES.max(2 * self.items.len()));
+        }
+    }
+
+    fn pop(&mut self) -> Option<(Trail, &[u8])> {
+        let mut rest = &self.items[self.start..];
+        let (_, mut frame) = Item::take(&mut rest).ok()?;
+        let trail = Trail::take(&mut frame).expect("a lane holds only what it wrote");
+        (self.start, self.bytes) = (self.items.len() - rest.len(), self.bytes - frame.len());
+        Some((trail, frame))
+    }
+
+    fn into_parcels(mut self) -> impl Iterator<Item = Parcel> {
+        iter::from_fn(move || {
+            let (trail, frame) = self.pop()?;
+            let frame =
+                Frame::from_bytes(frame.to_vec()).expect("it was a frame when it was queued");
+            Some(Parcel { frame, trail })
+        })
     }
 }
 
@@ -94,7 +124,13 @@ pub(crate) struct Queue {
 impl Queue {
     /// Says whether all of the frame was taken.
     #[inline]
-    pub fn push(&mut self, parcel: Parcel, settings: &Settings, now: Instant) -> bool {
+    pub fn push(
+        &mut self,
+        parcel: Parcel,
+        settings: &Settings,
+        pool: &mut FramePool,
+        now: Instant,
+    ) -> bool {
         let handling = parcel.frame.handling();
         let is_urgent = handling.intersects(Handling::URGENT | Handling::CONTROL);
         let ready_at = if is_urgent { now } else { now + LONGEST_RIDE_WAIT };
@@ -106,10 +142,14 @@ impl Queue {
         }
         // mutant: grid_appends_keep_order
         if appends && self.has_large() {
-            return self.push_behind_appends(parcel, settings, now);
+            return self.push_behind_appends(parcel, settings, pool, now);
         }
         let is_control = handling.contains(Handling::CONTROL) && !appends;
-        if is_control { &mut self.control } else { &mut self.small }.push(parcel, &settings.queues)
+        if is_control { &mut self.control } else { &mut self.small }.push(
+            parcel,
+            &settings.queues,
+            pool,
+        )
     }
 
     #[cold]
@@ -139,14 +179,20 @@ impl Queue {
 
     /// Divides a small frame, so that only the appends that must wait for a large one do.
     #[cold]
-    fn push_behind_appends(&mut self, parcel: Parcel, settings: &Settings, now: Instant) -> bool {
+    fn push_behind_appends(
+        &mut self,
+        parcel: Parcel,
+        settings: &Settings,
+        pool: &mut FramePool,
+        now: Instant,
+    ) -> bool {
         let waiting = self.large.iter().flat_map(|it| it.parcel.frame.records());
         let groups = Vec::from_iter(waiting.filter_map(|record| record.append_stream()));
         let waits = |record: Record| record.append_stream().is_some_and(|it| groups.contains(&it));
         let Parcel { frame, trail } = parcel;
         let part =
             |is_late| Some(Parcel { frame: frame.select(|it| waits(it) == is_late)?, trail });
-        let is_whole = part(false).is_none_or(|it| self.small.push(it, &settings.queues));
+        let is_whole = part(false).is_none_or(|it| self.small.push(it, &settings.queues, pool));
         part(true).is_none_or(|it| self.push_large(it, settings, now)) && is_whole
     }
 
@@ -193,20 +239,15 @@ impl Queue {
     }
 
     /// Moves about a packet's worth of that to `packet`.
-    pub fn fill(
-        &mut self,
-        packet: &mut Vec<u8>,
-        (in_flight, window): (usize, usize),
-        pool: &mut FramePool,
-    ) {
+    pub fn fill(&mut self, packet: &mut Vec<u8>, (in_flight, window): (usize, usize)) {
         if mem::take(&mut self.has_abandoned) {
             Item::Abandon.write(None, &[], packet);
         }
         let ([small, large], end) = (self.admitted(in_flight, window), packet.len() + PACKET_BYTES);
-        self.control.fill(packet, end, pool);
+        self.control.fill(packet, end);
         if small {
             let before = self.small.bytes;
-            self.small.fill(packet, end, pool);
+            self.small.fill(packet, end);
             self.passed += usize::from(self.has_large()) * (before - self.small.bytes);
         }
         if large && self.has_large() {
@@ -247,7 +288,7 @@ impl Queue {
 
     /// Takes out the frames that are written whole.
     pub fn take_small(&mut self) -> impl Iterator<Item = Parcel> + use<> {
-        [&mut self.control, &mut self.small].map(mem::take).into_iter().flat_map(|it| it.parcels)
+        [&mut self.control, &mut self.small].map(mem::take).into_iter().flat_map(Lane::into_parcels)
     }
 
     pub fn into_parcels(mut self) -> impl Iterator<Item = Parcel> {

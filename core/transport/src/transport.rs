@@ -3,7 +3,7 @@
 mod chores;
 mod forwarding;
 
-use std::{mem, sync::Arc, time::Duration, vec::Drain};
+use std::{mem, sync::Arc, vec::Drain};
 
 use tallyport_model::{
     HashSet, Instant, NodeId,
@@ -49,7 +49,6 @@ pub struct Transport {
     unreached: HashSet<NodeId>,
     is_weak: bool,
     pace: Pace,
-    usual_round_trip: Duration,
     lateness: LatenessMeter,
     chores_at: Instant,
     reports: TokenBucket,
@@ -78,8 +77,10 @@ impl Transport {
             routes: None,
             unreached: HashSet::default(),
             is_weak: false,
-            pace: Pace::default(),
-            usual_round_trip: limits::FIRST_ROUND_TRIP,
+            pace: Pace {
+                usual_nanos: limits::FIRST_ROUND_TRIP.as_nanos() as u64,
+                ..Pace::default()
+            },
             lateness: LatenessMeter::default(),
             chores_at: now,
             reports: limits::REPORTS,
@@ -183,14 +184,15 @@ impl Transport {
         }
         self.untold.drain(..).for_each(|news| act(Action::Tell(news)));
         let condition = Condition { is_weak: self.is_weak, lateness_ms: self.lateness.own_ms };
-        let Transport { links, news, pace, packet, pool, counts, .. } = self;
+        let Transport { links, news, pace, packet, counts, .. } = self;
         let next = links.serve_due(now, |peer, link| {
+            let packets = counts.packets;
             loop {
                 let due = link.due(news, pace);
                 if due > now {
-                    return due;
+                    return (due, counts.packets > packets);
                 }
-                let asks = link.write(packet, (news, pool), condition, now);
+                let asks = link.write(packet, news, condition, now);
                 counts.packets += 1;
                 counts.bare_answers += u64::from(!asks);
                 counts.bytes += packet.len() as u64;
@@ -229,7 +231,7 @@ impl Transport {
         self.counts
     }
 
-    /// The buffers of frames that have been written, which the owner may even out with its workers'.
+    /// The buffers of frames that have been queued, which the owner may even out with its workers'.
     pub fn pool(&mut self) -> &mut FramePool {
         &mut self.pool
     }

@@ -115,7 +115,7 @@ impl Transport {
         let mut round_trips = Vec::from_iter(self.links.iter().filter_map(|it| it.1.round_trip()));
         round_trips.sort_unstable();
         if let Some(&median) = round_trips.get(round_trips.len().saturating_sub(1) / 2) {
-            self.usual_round_trip = median;
+            self.pace.usual_nanos = median.as_nanos() as u64;
         }
         let samples = Vec::from_iter(self.links.iter().filter_map(|it| it.1.sample(now)));
         if self.lateness.update(&samples, now) {

@@ -1,12 +1,10 @@
 //! Choosing a frame's next hop.
 
-use std::time::Duration;
-
 use tallyport_model::{Instant, NodeId, coverage, transport::Handling};
 
 use super::{KnownRoutes, Transport};
 use crate::{
-    limits::{DOUBTING_HOPS, IDLE, LONGEST_GAP, MAX_HOPS},
+    limits::{DOUBTING_HOPS, IDLE, MAX_HOPS},
     link::Link,
     packet::Parcel,
     routes::{Routes, Search},
@@ -58,7 +56,8 @@ impl Transport {
     fn enqueue(&mut self, place: Option<usize>, parcel: Parcel, now: Instant) {
         match place {
             Some(place) => {
-                let is_whole = self.links.at_mut(place).queue.push(parcel, &self.settings, now);
+                let is_whole =
+                    self.links.queue_at(place).push(parcel, &self.settings, &mut self.pool, now);
                 self.counts.refused += u64::from(!is_whole);
             }
             None => self.counts.unroutable += 1,
@@ -101,10 +100,10 @@ impl Transport {
                 direct = direct.filter(|_| link.is_some_and(|link| !link.is_closed()));
                 let is_trusted = link.is_some_and(|link| !link.is_failing(&self.pace, now));
                 let relay = self.next_relay(parcel, now);
-                relay.filter(|&peer| !is_trusted || !self.is_late(&self.links[peer], now))
+                relay.filter(|&place| !is_trusted || !self.is_late(place, now))
             }
         };
-        relay.and_then(|peer| self.links.place(peer)).or(direct)
+        relay.or(direct)
     }
 
     /// The peer may only be paused, so a frame does not try many relays, and a large one tries none.
@@ -115,15 +114,13 @@ impl Transport {
         trail.hop() < DOUBTING_HOPS && !is_large && !must_follow
     }
 
-    fn next_relay(&mut self, parcel: &Parcel, now: Instant) -> Option<NodeId> {
+    fn next_relay(&mut self, parcel: &Parcel, now: Instant) -> Option<usize> {
         self.find_routes();
         let (routes, to) = (&self.routes.as_ref()?.shortest, parcel.frame.route().to.node);
         match self.best_relay(routes, parcel, now) {
             // mutant: grid_sidesteps
-            Some(peer) if self.is_late(&self.links[peer], now) => {
-                self.sidestep(parcel, now).or(Some(peer))
-            }
-            None if !parcel.trail.relays().is_empty() && routes.reaches(&self.layout, to) => {
+            Some(place) if self.is_late(place, now) => self.sidestep(parcel, now).or(Some(place)),
+            None if !parcel.trail.is_empty() && routes.reaches(&self.layout, to) => {
                 self.detour(parcel, now)
             }
             best => best,
@@ -132,8 +129,10 @@ impl Transport {
 
     /// A longer way, for a frame whose shortest ways all begin with late links.
     #[cold]
-    fn sidestep(&mut self, parcel: &Parcel, now: Instant) -> Option<NodeId> {
-        let late = self.links.peers(|link| link.is_route() && self.is_late(link, now));
+    fn sidestep(&mut self, parcel: &Parcel, now: Instant) -> Option<usize> {
+        let is_late =
+            |link: &Link| link.is_route() && link.gauge(&self.pace).is_late(&self.pace, now);
+        let late = self.links.peers(is_late);
         let is_known = self.routes.as_ref()?.round_late.as_ref().is_some_and(|it| it.0 == late);
         if !is_known && self.searches.try_take(now) {
             let routes = Search { avoided: &late, ..self.search() }.run();
@@ -144,45 +143,42 @@ impl Transport {
 
     /// A way for a frame whose shortest ways all lead back, since this node and the last disagree.
     #[cold]
-    fn detour(&mut self, parcel: &Parcel, now: Instant) -> Option<NodeId> {
+    fn detour(&mut self, parcel: &Parcel, now: Instant) -> Option<usize> {
         // mutant: grid_detours
         if self.searches.try_take(now) {
-            let avoided = [parcel.trail.relays(), &[parcel.frame.route().from.node]].concat();
+            let avoided =
+                Vec::from_iter(parcel.trail.relays().chain([parcel.frame.route().from.node]));
             let routes = Search { avoided: &avoided, ..self.search() }.run();
             return self.best_relay(&routes, parcel, now);
         }
         None
     }
 
-    /// Whether it is so far behind that a further hop would be quicker.
-    fn is_late(&self, link: &Link, now: Instant) -> bool {
-        link.lateness(self.usual_round_trip, now) > self.usual_round_trip * 2 + LONGEST_GAP
-            || link.is_failing(&self.pace, now)
+    #[inline]
+    fn is_late(&self, place: usize, now: Instant) -> bool {
+        self.links.gauge_at(place, &self.pace).is_late(&self.pace, now)
     }
 
-    fn best_relay(&self, routes: &Routes, parcel: &Parcel, now: Instant) -> Option<NodeId> {
-        let (route, trail) = (parcel.frame.route(), &parcel.trail);
-        let mut relays = routes
-            .first_hops(&self.layout, route.to.node, MAX_HOPS + 1 - trail.hop())
-            // mutant: grid_never_returns
-            .filter(|peer| *peer != route.from.node && !trail.relays().contains(peer))
-            .peekable();
-        let first = relays.next()?;
-        if relays.peek().is_none() {
-            return Some(first);
-        }
+    fn best_relay(&self, routes: &Routes, parcel: &Parcel, now: Instant) -> Option<usize> {
+        let (route, trail, pace) = (parcel.frame.route(), &parcel.trail, &self.pace);
         // Appends keep to one way while it works, since they must keep their order.
         let keeps_order = parcel.frame.handling().contains(Handling::APPEND);
-        [first].into_iter().chain(relays).min_by_key(|&peer| {
-            let link = &self.links[peer];
-            let delay = match keeps_order {
-                true => Duration::ZERO,
-                false => link.lateness(self.usual_round_trip, now) + link.wait(&self.pace, now),
-            };
-            let is_late = (keeps_order || delay > LONGEST_GAP) && self.is_late(link, now);
+        let mut best = None;
+        for peer in routes.first_hops(&self.layout, route.to.node, MAX_HOPS + 1 - trail.hop()) {
+            // mutant: grid_never_returns
+            if peer == route.from.node || trail.relays().any(|relay| relay == peer) {
+                continue;
+            }
+            let place = self.links.place(peer).expect("routes name only links that exist");
+            let gauge = self.links.gauge_at(place, pace);
+            let delay = if keeps_order { 0 } else { gauge.delay(pace, now) };
             // mutant: grid_spares_weak_relays
-            (is_late, link.is_peer_weak(), delay, peer.0 ^ route.to.node.0)
-        })
+            let rank = (gauge.is_late(pace, now), gauge.is_weak, delay, peer.0 ^ route.to.node.0);
+            if best.is_none_or(|(least, _)| rank < least) {
+                best = Some((rank, place));
+            }
+        }
+        best.map(|(_, place)| place)
     }
 
     /// Whatever changes which links are routes also clears the routes, so they name only links that exist.
