@@ -1,6 +1,6 @@
 # The grid
 
-**`core/transport` is built and tested alone. Neither the server nor the cluster simulator uses it yet.** The [plan](#the-wiring) is below.
+`core/transport` carries every frame between nodes, in the server and in the simulator. It has not yet run on 400 machines.
 
 ## The problem
 
@@ -12,11 +12,14 @@ A prototype played the same messages on the same machines. A routed trade took 5
 - **Layout.** A node links to its cell, and to the node with its place in each cell of its row and column. Cells fill a square of side 8 row by row, which then grows by a column and a row in turn, so a new cell only adds links.
   A node has at most 16 links among 135 nodes, 21 among 400 and 29 among 1,000. Up to 48 nodes are one cell, and so a mesh. When one of 396 nodes leaves, at most 68 links change.
 - **Routes.** One breadth-first search, over the layout and the flood, gives the first hops of all shortest ways. In a whole grid those are the remaining dimensions, so uneven cells and dead links need no code of their own. A frame lists its relays and returns to none.
-- **Echo.** A packet says how many its sender has read, and how long it held the last. That gives the turn to write, the round trip, a window of bytes, and the silence. The least gap is 25 µs for each link, up to 0.5 ms. The longest is two round trips, up to 10 ms, or 1.5 ms for Raft.
+- **Echo.** A packet says how many its sender has read, and how long it held the last. That gives the turn to write, the round trip, a window of bytes, and the silence. The least gap is 25 µs for each link, up to 0.5 ms. The longest is two round trips, up to 0.5 ms for each link and 10 ms in all, or 1.5 ms for Raft, and the queueing that the node meets is added. A link may also write out of turn three times, and then once in 25 ms.
+- **Links in doubt.** After 0.1 s of silence plus its timeout, small frames go round a link. Nobody else is told, so a relay may try another in turn, up to the fourth hop.
 - **Dead links.** An idle link is probed twice a second, and is dead after 1.75 s plus its timeout. It is trusted again once it has carried 9 KB, so one that loses only large packets stays dead. Each node floods its dead and extra links.
+- **What strangers need.** Only neighbours read a greeting or meet a refusal. So a node's run travels in its report, ahead of its frames, and a node that no way reaches counts as having exited. Fences and histories were already checked by a frame's origin.
+- **Lateness** is taken from the links' round trips, and gives the grace and the queueing that the probes in frames used to. A frame's head fell from 81 bytes to 68.
 - **Minorities.** A node without a majority within four hops dials eight outsiders a second. The limit of hops is eight and not the prototype's six, since two such majorities always share a node.
 - **Strangers.** Raft, large frames and pages ask for a direct link, and go by the grid until it is up. It is dialled only while the routes reach its peer.
-- **Queues.** Control messages go first, then small frames, then large ones in pieces of 32 KB. Each of the three refuses new work at 8 MB and everything at 64 MB, on each link.
+- **Queues.** Control messages go first, then small frames, then large ones in pieces of 16 to 32 KB, which get at least half of a full link. Each of the three refuses new work at 8 MB and everything at 64 MB, on each link.
 
 ## Numbers
 
@@ -44,25 +47,38 @@ Each rule was then taken out by itself, among 135 nodes at 202,500 trades a seco
 
 Echo saves three packets in four and costs a trade 8 ms. Where packets are free, the mesh is still quicker at this size, so real machines must settle the size at which the grid begins.
 
+Those rows are from before the wiring. With the writes out of turn and the shorter head, the first is 9,850 packets, 23.7 / 31.1 and 9.0 / 13.4.
+
+**Instructions.** Callgrind counted `examples/peak.rs` among 54 nodes at 81,000 trades a second, which is 685,000 hops. Sending, receiving and polling took 1,720 instructions a hop, with the example's own queue of events and its allocations. Keeping a lane as packet bytes, and choosing relays from cached gauges, made that 1,370. The choice itself fell from 1,070 instructions to 500, and the write of small frames became one copy. The two were not measured apart.
+
+## In the simulator
+
+Each node runs the real transport, over connections that stall and resume as TCP's do. In 40% of seeds the nodes are dealt into two cells, so that four or five of them relay, and a node that loses two links must make bridges.
+Storms still lose, delay and repeat single messages, above the transport. A link that is choked to a hundredth of a real one keeps its old model of a queue, since packets and windows do not scale. So the seeds do not show how the transport itself behaves below about 1 Mbit/s.
+
 ## What failed
 
 - **Choosing only among the shortest ways** ("Add the grid, a transport that nothing uses yet"). From a row that is not full, the only shortest way can pass through the frozen relay. Among 135 nodes, 16 of 30,000 frames were still lost after it had been noticed, and a slow relay still added its 60 ms. A frame now takes a longer way if all its first hops are late.
 - **Routing by one's own map alone.** With 9 new nodes, 12 that changed cells and only some nodes told, frames took all eight hops. Using the links that only the peer keeps left 6 of 741,000 frames lost, over 36 seeds. Going on using and reporting former links for 30 s left none lost, though 2 took eight hops.
+- **Keeping to a link until it is dead.** That is 1.75 s, where the link monitor had a relay in 0.3 s, which was before any election. Hence the links in doubt.
+- **Strict turns.** With round trips of 20 ms, a heartbeat that was still unanswered held up a lone request. A snapshot took 2.5 round trips where the limit is 2.4, so a quiet link now writes out of turn.
+- **A window of at least 32 KB.** At 400 KB a second, a small commit beside a large entry took over 300 ms. It takes less with 16 KB.
+- **Telling a queue from a detour by the smoothed deviation.** That fades with samples, and a congestion window leaves few. After every link had lengthened by 50 ms, 104 of 1,000 requests a second were served. Comparing samples that are 0.2 s apart serves over 900.
+- **An extra link that only one end reported.** Two of the first 600 seeds found it. A node whose fixed links had all broken still had a former link, thought that it had a majority, and made no bridge. The other end had restarted and knew nothing of that link, so nobody had a way back. Each packet now says whether its sender counts on the link.
+
+The new timing also exposed a fault of replication. A transferee whose syncs took 160 ms was always saving its commit index, and so ignored every `TimeoutNow`.
 
 ## Limits
 
 - A node whose map is more than 30 s behind may have no way to a new member.
 - Two halves that few links join may not find them, since a minority dials at random. A bridge stays until the grid has mended.
-- A link that stays full of small frames starves its large ones. Queues are bounded for each link, and not for the node.
-- A frame of up to 128 KB is written whole, so a link below about 0.5 Mbit/s can be taken for dead.
-- `poll` looks at every link, and a relay copies a frame twice. Nobody has counted its instructions.
+- Queues are bounded for each link, and not for the node.
+- Control messages share their connection with data. On a link that is full of small frames they wait behind the window and 128 KB more, which is a second at 1 Mbit/s.
+- While a node is paused, its frames take up to four hops for two seconds.
 
-## The wiring
+## What comes next
 
-1. **The layout.** Build an `Arc<Layout>` from the map's nodes and `Cells::of_node`, with a hash of the zone's name. Call `set_layout` only when one of those changes. Joining and `init` have no map, and keep their own dials.
-2. **The simulator first.** Give each node a `Transport`, behind `Surroundings`. Its network must then model connections, as `tests/grid/network.rs` does, since a connection may stall or end but never drops one packet. Keep the loss, repetition and reordering of frames as faults above the transport. Make `MESH_NODES` a setting, so that small seeds relay.
-3. **The server.** One thread owns the `Transport` and its sockets, and passes deliveries through `Frame::deal`. A packet becomes the payload of one checksummed frame of `peers/frame.rs`, whose fragments go. Keep the handshake, TLS, the receive budget and the throttle of copies. If both ends dial, keep the connection that the lower ID made. Read before polling. Declare the packet's bytes with `check_sent_bytes`, and raise the frames' format.
-   Measure three nodes before and after. If the extra thread costs them speed, give each worker its own `Transport` there, as it has its own lane today.
-4. **What only neighbours now see.** The counts of synced writes stay in the checksummed frame, and must be learned before `receive` and attached at `Write`. Every rule that rests on a greeting's run, version or fence must check the frame's origin, so the stamp needs the run. Feed `reaches` to coordinators and elections where they hear of refused connections today. It does not yet tell a refusal from silence. `status` takes its broken links from `dead_links`.
-5. **Delete** `health/links`, `packet_rate.rs`, `WritePacer`, `PacketBudget`, `patience`, `RelayPath` and a frame's relays, `carriers.rs`, `send_queue.rs` and the lanes. Replace `lateness.rs` and the stamp's probe by `usual_round_trip`. Move `QueueLimits` here, and let the setting for the packet rate choose `gap_per_link`. Ask a follower in parallel at every size.
-6. **Check** the scenarios of broken and slow links unchanged. Control messages will share a connection with data, behind at most a window, where today they have their own. Then rewrite the known bugs about searches and large packets.
+1. Run 400 machines, and settle the size at which the grid begins. The mesh is quicker wherever packets are free.
+2. A relay still copies each frame into a buffer of its own, only to read its route. It could read the route in the packet.
+3. `patience` remains for reports, leader pings and questions about the time. With few links and the grace, it may not be needed.
+4. A node counts as weak only once the slow-node detector says so. The planner's measure of waits would know sooner.

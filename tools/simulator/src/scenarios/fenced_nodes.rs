@@ -1,9 +1,13 @@
 //! What a node that `tallyport trust-disk` has fenced is told when it returns.
 
-use tallyport_model::placement::Role;
+use tallyport_model::{
+    GroupId,
+    placement::Role,
+    request::{Answer, Outcome},
+};
 
 use super::cluster;
-use crate::{fault_kinds::Fault, rng::seconds, run::Run};
+use crate::{fault_kinds::Fault, faults::single::write, network::Kind, rng::seconds, run::Run};
 
 /// Stops machine 0, reboots machine 1, and trusts its disk.
 pub(super) fn trust_beside_a_dead_node(run: &mut Run) {
@@ -31,4 +35,22 @@ fn a_newcomer_that_is_fenced_before_it_has_a_map_joins_as_a_new_node() {
     [0, 3].into_iter().for_each(|machine| run.cluster.start(machine));
     run.recover().unwrap();
     assert_ne!(run.cluster.machines[3].node, node);
+}
+
+#[test]
+fn a_fenced_node_commits_nothing_through_a_relay() {
+    let mut run = cluster(3);
+    run.pass(seconds(5)).unwrap();
+    trust_beside_a_dead_node(&mut run);
+    run.pass(seconds(5)).unwrap();
+    let leader = run.cluster.leaders()[&GroupId(0)].0;
+    run.cluster.network.cuts.extend([(0, leader), (leader, 0)]);
+    // Otherwise it would learn that it is fenced, and stop.
+    run.cluster.network.blocked.push((0, Kind::Placement));
+    run.cluster.start(0);
+    run.pass(seconds(3)).unwrap();
+    let (before, key) = (run.relayed(), run.unused_key(GroupId(0)));
+    let answer = run.call(0, write(&[key])).unwrap();
+    assert!(!matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+    assert!(run.relayed() > before, "nothing was relayed");
 }
