@@ -97,8 +97,9 @@ fn a_node_whose_only_working_links_are_former_ones_is_still_reached() {
     network.nodes[0].transport.obey(Order::Layout(network.layout.clone()), network.now);
     (1..54).for_each(|node| network.start(node, network.layout.clone()));
     // Raft keeps one former link open, whose other end has restarted and knows nothing of it.
+    network.exchange(&[(0, 10); 10], crate::traffic::RAFT, 5000);
     network.neighbours(0).into_iter().for_each(|peer| network.cut(0, peer));
-    (0..6).for_each(|_| _ = network.exchange(&[(0, 10)], crate::traffic::RAFT, 500));
+    network.run(ms(3000));
     network.assert_delivers(&network.pairs_with(0));
 }
 
