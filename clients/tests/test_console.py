@@ -216,3 +216,20 @@ def test_a_thousand_nodes_fit_one_screen_with_trouble_on_top(cluster, page):
     capture(page, "thousand")
     assert page.evaluate("document.documentElement.scrollHeight") <= 1080
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_it_is_not_healthy_while_requests_are_refused(cluster, page):
+    def answer(route):
+        overview = route.fetch().json()
+        assert {"requests", "errors", "refused"} <= overview["rates"].keys()
+        overview["rates"] |= {"requests": 1000, "errors": 380, "refused": 370}
+        overview["metrics"][1]["rates"] |= {"requests": 400, "errors": 380, "refused": 370}
+        route.fulfill(json=overview)
+
+    page.route("**/api/overview", answer)
+    page.goto(cluster.consoles[0])
+    expect(page.locator("#word")).to_have_text("Overloaded")
+    expect(page.locator("#sentence")).to_contain_text("38% of requests are refused")
+    expect(page.locator("#node-legend")).to_have_text("1 failing2 up")
+    capture(page, "overloaded")
+    page.unroute_all(behavior="ignoreErrors")

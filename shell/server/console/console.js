@@ -9,6 +9,8 @@ const MOST_ROWS = 12;
 const FEW_ROWS = 5;
 /** An intent is normally gone in milliseconds, and is pushed after a second. */
 const OLD_INTENT_MS = 1000;
+/** The cluster is not called healthy while this share of its requests fail, and at least so many a second. */
+const FAILING = { share: 0.01, rate: 5 };
 
 const $ = (id) => document.getElementById(id);
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
@@ -31,9 +33,9 @@ const CHARTS = [
   ["Commits a second", count, [["", "good", (r) => r.committed], ["aborted", "dim", (r) => r.aborted]]],
   ["Values read a second", count, [["", "moving", (r) => r.values_read]]],
   ["Write latency, p99", time, [["", "violet", (r) => r.write_ms.p99], ["read p99", "moving", (r) => r.read_ms.p99]]],
-  ["Errors a second", count, [["", "bad", (r) => r.errors], ["waited for a key", "warn", (r) => r.conflicts]]],
+  ["Errors a second", count, [["", "bad", (r) => r.errors], ["refused", "violet", (r) => r.refused], ["waited for a key", "warn", (r) => r.conflicts]]],
 ];
-const NODE_TONES = { down: "bad", "disk full": "bad", slow: "warn", draining: "warn", leaving: "moving", up: "good" };
+const NODE_TONES = { down: "bad", "disk full": "bad", slow: "warn", failing: "warn", draining: "warn", leaving: "moving", up: "good" };
 const SHARD_TONES = { unavailable: "bad", stalled: "bad", short: "warn", moving: "moving", sound: "good" };
 const SHARD_WORDS = { unavailable: "unavailable", stalled: "stalled", short: "short of a replica", moving: "moving", sound: "sound" };
 
@@ -46,8 +48,19 @@ function showVerdict(tone, word, sentence, margin) {
   document.title = `${word} · Tallyport`;
 }
 
-function showStatus({ status, taken_ms }) {
+const failedShare = (rates) => (rates?.errors >= FAILING.rate ? rates.errors / rates.requests : 0);
+
+/** The verdict of `status` is about shards, and says nothing of the requests that they turn away. */
+function verdictOf(status, rates) {
   const [, word, sentence] = status.verdict.match(/(.*?): (.*)/);
+  if (status.restoring || failedShare(rates) < FAILING.share) return [word, sentence];
+  const isOverload = 2 * rates.refused > rates.errors;
+  const failures = `${Math.round(100 * failedShare(rates))}% of requests ${isOverload ? "are refused" : "fail"}`;
+  return [word !== "HEALTHY" ? word : isOverload ? "OVERLOADED" : "FAILING", `${failures}; ${sentence}`];
+}
+
+function showStatus({ status, rates, taken_ms }) {
+  const [word, sentence] = verdictOf(status, rates);
   const serves = status.cluster && !status.shards.unavailable && !status.shards.stalled;
   const margin = status.tolerates
     ? `Can lose any ${plural(status.tolerates, "node")}`
@@ -88,6 +101,7 @@ function stateOf(node, metrics) {
   if (node.slow) return "slow";
   if (!node.up) return "down";
   if (metrics?.disk.full) return "disk full";
+  if (failedShare(metrics?.rates) >= FAILING.share) return "failing";
   if (node.draining) return "draining";
   return node.role === "active" ? "up" : "leaving";
 }
@@ -103,8 +117,9 @@ function showNodes({ status, metrics, shards }) {
   showZones(many ? nodes : [], busiest);
 
   const worstFirst = (node) => Object.keys(NODE_TONES).indexOf(node.state);
-  const ranked = nodes.toSorted((a, b) => worstFirst(a) - worstFirst(b) || b.load - a.load);
-  const headings = ["Address", "Zone", "Leads", "Holds", "Shard requests/s", "Commits/s", "Write p99", "Clients", "Disk used", "Free"];
+  const failed = (node) => failedShare(node.metrics?.rates);
+  const ranked = nodes.toSorted((a, b) => worstFirst(a) - worstFirst(b) || failed(b) - failed(a) || b.load - a.load);
+  const headings = ["Address", "Zone", "Leads", "Holds", "Shard requests/s", "Commits/s", "Errors/s", "Write p99", "Clients", "Disk used", "Free"];
   const row = ({ addr, zone, state, leaders, replicas, load, metrics }) => [
     el("span", `dot mono ${NODE_TONES[state]}`, addr, el("span", "toned", state === "up" ? "" : ` ${state}`)),
     zone || "–",
@@ -112,8 +127,8 @@ function showNodes({ status, metrics, shards }) {
     replicas,
     bar(count(load), load / busiest, "good"),
     ...(metrics
-      ? [count(metrics.rates.committed), time(metrics.rates.write_ms.p99), count(metrics.clients), bytes(metrics.disk.used), bytes(metrics.disk.free)]
-      : Array(5).fill("–")),
+      ? [count(metrics.rates.committed), count(metrics.rates.errors), time(metrics.rates.write_ms.p99), count(metrics.clients), bytes(metrics.disk.used), bytes(metrics.disk.free)]
+      : Array(6).fill("–")),
   ];
   table($("nodes"), many && "Those in trouble, then the busiest", headings, (many ? ranked.slice(0, FEW_ROWS) : nodes).map(row));
   const reason = ({ addr, slow_reason }) => el("p", "toned warn", `${addr} is slow because ${slow_reason}.`);

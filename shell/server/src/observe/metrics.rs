@@ -70,11 +70,14 @@ impl WorkerMetrics {
 /// The rates and latencies of the last second, for a worker, a node or a cluster.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Rates {
-    /// These five are per second.
+    /// These seven are per second.
     pub committed: f32,
     pub aborted: f32,
+    pub reads: f32,
     pub values_read: f32,
     pub errors: f32,
+    /// The errors that were refusals for overload.
+    pub refused: f32,
     pub conflicts: f32,
     /// Counts in the buckets of [`Latency`].
     pub read_latency: Vec<u64>,
@@ -180,6 +183,8 @@ impl Rates {
         Rates {
             committed: rate(old.committed, new.committed),
             aborted: rate(old.aborted, new.aborted),
+            reads: rate(old.snapshots, new.snapshots),
+            refused: rate(old.overloaded, new.overloaded),
             values_read: rate(old.values_read, new.values_read),
             errors: rate(old.unavailable, new.unavailable)
                 + rate(old.overloaded, new.overloaded)
@@ -200,7 +205,9 @@ impl Rates {
         self.committed += other.committed;
         self.aborted += other.aborted;
         self.values_read += other.values_read;
+        self.reads += other.reads;
         self.errors += other.errors;
+        self.refused += other.refused;
         self.conflicts += other.conflicts;
         add(&mut self.read_latency, &other.read_latency);
         add(&mut self.write_latency, &other.write_latency);
