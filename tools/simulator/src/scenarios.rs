@@ -71,7 +71,11 @@ fn unformed(nodes: usize, adjust: impl FnOnce(&mut Setup)) -> Run {
 
 impl Run {
     fn status(&mut self) -> Status {
-        match self.ask(0, AdminRequest::Status).unwrap() {
+        self.status_at(0)
+    }
+
+    fn status_at(&mut self, machine: usize) -> Status {
+        match self.ask(machine, AdminRequest::Status).unwrap() {
             Some(AdminAnswer::Status(status)) => *status,
             other => panic!("{other:?}"),
         }

@@ -32,9 +32,13 @@ impl Story {
         Story::in_run(cluster(nodes))
     }
 
-    fn in_run(mut run: Run) -> Story {
-        let [first, second, third] = run.machines_of(SHARD)[..] else { panic!("three voters") };
-        let key = run.unused_key(SHARD);
+    fn in_run(run: Run) -> Story {
+        Story::of_shard(run, SHARD)
+    }
+
+    fn of_shard(mut run: Run, shard: GroupId) -> Story {
+        let [first, second, third] = run.machines_of(shard)[..] else { panic!("three voters") };
+        let key = run.unused_key(shard);
         Story { run, pair: [first, second], third, key }
     }
 
@@ -261,9 +265,13 @@ fn so_it_is_if_it_had_only_just_joined() {
 
 /// The pair is refused, catches up in its other groups, and then loses power with every other node.
 fn refuse_and_cut_power() {
-    let mut story = Story::in_run(cluster_with(6, |it| it.shards = 2));
+    let run = cluster_with(6, |it| it.shards = 2);
     // The map's group must have all its voters, or the pair could not catch up in it.
-    let (voters, mut holders) = (story.run.machines_of(GroupId::MAP), story.run.machines_of(SHARD));
+    let voters = run.machines_of(GroupId::MAP);
+    let is_apart = |&shard: &GroupId| run.machines_of(shard).iter().any(|it| !voters.contains(it));
+    let shard = (0..2).map(GroupId).find(is_apart).unwrap();
+    let mut holders = run.machines_of(shard);
+    let mut story = Story::of_shard(run, shard);
     let outsider = (0..6).find(|it| !holders.contains(it)).unwrap();
     holders.sort_by_key(|it| !voters.contains(it));
     (story.pair, story.third) = ([holders[0], holders[1]], holders[2]);

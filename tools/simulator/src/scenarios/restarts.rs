@@ -213,7 +213,7 @@ fn a_power_cut_that_costs_two_voters_of_the_map_stops_no_other_shard() {
 #[test]
 fn without_the_map_a_restarted_node_joins_a_shard_whose_other_voters_serve_and_no_other() {
     let mut run = cluster(9);
-    let voters = run.voters();
+    let (shard, voters) = run.shard_apart_from_the_map();
     let map = run.lose_the_map(voters);
     for machine in [voters[0], voters[1]] {
         run.cluster.crash(machine);
@@ -222,16 +222,16 @@ fn without_the_map_a_restarted_node_joins_a_shard_whose_other_voters_serve_and_n
     }
     run.cluster.crash(voters[2]);
     run.pass(seconds(2)).unwrap();
-    assert!(run.serves(voters[0], SHARD));
+    assert!(run.serves(voters[0], shard));
 
     run.cluster.crash(voters[1]);
     run.cluster.start(voters[1]);
     run.pass(seconds(4)).unwrap();
-    assert!(!run.serves(voters[0], SHARD));
-    assert!(run.status().verdict.contains("wait for the shard map's group to confirm"));
+    assert!(!run.serves(voters[0], shard));
+    assert!(run.status_at(voters[0]).verdict.contains("wait for the shard map's group to confirm"));
     map.into_iter().for_each(|machine| run.cluster.start(machine));
     run.pass(seconds(3)).unwrap();
-    assert!(run.serves(voters[0], SHARD));
+    assert!(run.serves(voters[0], shard));
 }
 
 /// An expected failure: journal/bugs/old-disks/restart-without-map.md says why.
