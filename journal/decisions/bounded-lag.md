@@ -38,6 +38,9 @@ Six processes shared four cores of a busy machine, with logs of 96 MiB on tmpfs.
 | before | 330 to 457 | 538 | 319 | 26 |
 | after | 139 to 145 | 259 | 130 | 16 |
 
+In the simulator's bulk load on nine uneven machines, 54 shards changed their leaders 12 times in two minutes, and 80 times without the rules for a bulk load.
+With the [later rules of relief](measured-room.md#what-stricter-tests-found) those were 14 and 81. The second fell to 47 once the busy shards of any slow node were loans, so that no move evens out the counts.
+
 ## What is left
 
 - The tail for a copy is bounded only by half of the disk's room, since cutting it would begin the copy again.

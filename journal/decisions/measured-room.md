@@ -2,7 +2,8 @@
 
 **Conclusion.** Leaders are balanced by count, and leave a worker only if its work waits far longer than another's would. That replaced [weighing shards by their requests](load-balance.md).
 In the simulator, a node with a third of a core loses its two leaders in about 2 s, and from 5 s on the p99 is 1.4 to 1.8 times the calm one.
-Leaders churned in a bulk load because machines that are slow in turn were each evicted and refilled. That now happens a sixth to a ninth as often, which **still misses the aim** of fewer changes than shards in the simulator.
+Leaders churned in a bulk load because machines that are slow in turn were each evicted and refilled. That now happens a sixth to a ninth as often, and far less again [in a bulk load](bounded-lag.md).
+A load that has settled moves nothing more, and the shard map names a weak node so that everybody avoids it.
 
 ## The problem
 
@@ -76,25 +77,41 @@ Among 27 nodes that took 21 moves of leaders and 6 copies, where the weights had
 
 ## What stricter tests found
 
-These three tests fail, and so are not in the suite.
+Leaders kept moving at 85% of capacity when rates swung by 60% about one mean, and a steady load moved leaders and began copies minutes after it had settled. Both tests are now in the suite, and allow no move at all.
+The figures are from placement's scenarios. Each row adds to those above it. The swings ran for four minutes with three seeds, and the steady loads were 12 to 18 cases.
 
-- **Swinging rates at 85% of capacity.** The scenario that runs at 50% and 250% moved 12, 14, 14 and 18 leaders in its four minutes, and began six copies in the last. The weights had been held to 20 moves in the last two minutes.
-- **No copy once a load has settled.** With seed 5 of `any_uneven_load_settles_and_its_end_restores_the_even_layout`, two copies began after the first minute. The other eleven cases made at most one move of a leader in two minutes, and no copy.
-- **Faults that strike relief's moves.** Five simulated nodes had cores ten times slower than real ones, and one had 1.2 ms of each 10. When links were cut, the others chose it as a relay. Its turns took up to 430 ms, a thousand messages queued, and a call went unanswered for 3 s.
-  A call also went unanswered with cores 30 times slower and 2 ms of each 20, which was not traced. A turn should be bounded by time, and a weak node should be the last choice for a relay.
+| rule | moves in the swings | steady loads that moved after two minutes | moves among nodes that are weak in turn, of 72 allowed |
+|---|--:|--:|--:|
+| before | 49 to 80, and 6 to 16 copies | 4 of 12 | passed |
+| Once many are relieved, a move must even out the rates of the last 32 s too. The wait counts half for a worker that has led the same shards for 45 s. | 13 to 18 | 2 of 12 | passed |
+| Crowding has no patience that depends on how many were relieved. | 13 to 20 | 5 of 18 | passed |
+| The lasting rates always count. | 9 to 18 | 4 of 18 | 118 |
+| A taker must stay 20% idle *with* the shard, and all margins double after 45 s. | 0 | 3 of 18 | 68 |
+| So does the time for which it must queue. A worker's busiest shard, and not its average one, says whether to copy. | | 1 of 12 | |
+| A crowded worker is held for only 10 s. No shard returns to a worker that queues beside the median one. | 0 | 0 of 18 | 97 |
+| A worker that is denied its core is not crowded. Denial is compared with the median worker's present one, and among many it must have lasted for most of 32 s. | 0 | 0 of 18 | 36 |
 
-## The log
+Two things made the late moves. Noise takes a nearly full worker over any single threshold in the end, which only a second, higher threshold cures.
+And **every rule that depended on how many nodes had been relieved released its moves when that count fell,** three minutes after the load began. Crowding now has no such rule.
 
-A log could outgrow its budget by the size of the whole engine before it stopped keeping entries for a follower that was losing ground. With 9 GB of rows that allows 10 GB, which matches the fleet. The excess is now at most 2 GiB.
-**That this was the cause is not shown.** The fleet's large logs were on the weak nodes, and this rule swells those of their peers. Three processes, of which one had almost no time for compaction or for its maintenance thread, kept their logs under 70 MiB, but took only a few megabytes a second.
+The lasting rate at first delayed the relief of a real crowd, which an older test caught. It now starts afresh when the rate has doubled.
+
+Nodes that were weak in turn had been relieved as *crowded*, since the upper quartile of everybody's denial was high, so that nobody's stood out.
+
+One random seed in 25 weakens a machine until its relief begins, and starts its storm of faults then.
+
+## Naming weak nodes
+
+The planner's verdict used to move only leaders. Reads still asked the weak node, balancers still sent it clients, and a new planner knew nothing of it.
+The shard map now lists the nodes most of whose workers have been emptied for weakness. Each node adds them to its list of slow nodes, so every rule for those applies with no code of its own.
+
+| option | verdict |
+|---|---|
+| Answer `MOVED` on a weak node | Argued. The interface rules it out, and [it was not safe](closing-when-cut-off.md). Clients that route leave at their next refresh. |
+| Have neighbours judge the wait for a core, and take weakness out of the planner | Argued. That would be one detector, but its verdict is all or nothing, and a machine that has lost two cores of eight should lose only some leaders. |
 
 ## What is left, in order
 
-1. **Measure it.** Run one weak node of nine on quiet cores, and a bulk load on real machines, and keep the nodes' logs. The real waits of a calm cluster may call for another margin than 4 ms. The verdict of `scripts/growth crowd` holds only at a rate that makes workers queue.
-2. **Bound a node's own log.** Nothing ties the taking of entries to the log's size. Two suspects are in storage's maintenance thread: its flush waits for as long as it would stall writes, and each trim that queues behind it purges again, ten of which make raft-engine copy the entries.
-   Keep only the newest trim, and skip the flush while compaction lags. Then make a replica decline entries while its log is far over its bound, and end trim periods by time too, or it would never trim again.
-3. **Hand back through the planner after a stalled engine.** If a busy shard has left a node that is up, record that as a loan, so that one rule governs every return.
-4. **Copies for laggards.** A follower that was cut off starts a copy at once, which keeps the log for up to half of the disk's room. Begin it only when its node has room, one at a time.
-5. **Moves off full disks** should wait while the log is what fills them, and should count what the target is growing by. Replicas should not move to a worker that is held back.
-6. **Steer clients.** Put the weak workers in the shard map, so that holds outlive a planner, `/serving` fails on them, `status` names them, and coordinators there take no hot locks. Clients that route leave only when they next refresh their map.
-7. **One detector.** Once links report their own waits, the detector's causes can become one wait that is compared by the same rule, with its handover kept for a node that has all but stopped. Its verdict on disks gains nothing that was measured, and causes over half of the remaining churn, but the guarantees promise it.
+1. **Measure it** on quiet cores. The real waits of a calm cluster may call for another margin than 4 ms. The verdict of `scripts/growth crowd` holds only at a rate that makes workers queue.
+2. **Bound a turn by time.** With cores ten times slower than real ones and an eighth of one, a simulated relay's turns took 430 ms, and a call went unanswered for 3 s.
+3. **One detector.** Once links report their own waits, the detector's causes can become one wait that is compared by the same rule, with its handover kept for a node that has all but stopped.

@@ -46,6 +46,9 @@ pub(crate) struct Supervisor {
     held_messages: Vec<placement::Effect>,
     /// What the workers were last told.
     slow_nodes: Vec<NodeId>,
+    /// Those of them that the detector has found, and those that the map calls weak.
+    suspects: Vec<NodeId>,
+    weak_nodes: Vec<NodeId>,
     /// For each worker, whether its last status said that it has drained.
     drained: Vec<bool>,
     /// For each worker, whether that status said that it has a learner.
@@ -84,6 +87,8 @@ impl Supervisor {
             held_view: None,
             held_messages: Vec::new(),
             slow_nodes: Vec::new(),
+            suspects: Vec::new(),
+            weak_nodes: Vec::new(),
             has_learners: drained.clone(),
             drained,
             drain: Drain::NotAsked,
@@ -289,6 +294,8 @@ impl Supervisor {
         }
         if let Some(view) = self.held_view.take_if(|_| !self.sync_check.holds_back()) {
             self.detector.set_view(&view, router.now());
+            self.weak_nodes = view.map.weak_nodes().to_vec();
+            self.announce_slow_nodes(router);
             self.wall_clocks.set_view(&view, router);
             router.tell_workers(SupervisorCommand::Adopt(Arc::new(view)));
         }
@@ -314,6 +321,7 @@ impl Supervisor {
     }
 
     fn route_detector_effects(&mut self, router: &mut Router) {
+        let mut has_news = false;
         for effect in self.detector.effects() {
             match effect {
                 slow_nodes::Effect::Send { to, message } => {
@@ -321,16 +329,24 @@ impl Supervisor {
                 }
                 slow_nodes::Effect::Event(event) => router.record(event),
                 slow_nodes::Effect::SlowNodes(slow) => {
-                    let nodes: Vec<_> = slow.iter().map(|&(node, _)| node).collect();
-                    if nodes != self.slow_nodes {
-                        self.slow_nodes.clone_from(&nodes);
-                        router.emit(Effect::Links(Order::Weak(nodes.contains(&router.node))));
-                        router.tell_workers(SupervisorCommand::SlowNodes(nodes));
-                    }
+                    self.suspects = slow.iter().map(|&(node, _)| node).collect();
                     self.agent.set_slow_nodes(slow);
-                    self.may_have_changed = true;
+                    (self.may_have_changed, has_news) = (true, true);
                 }
             }
+        }
+        if has_news {
+            self.announce_slow_nodes(router);
+        }
+    }
+
+    fn announce_slow_nodes(&mut self, router: &mut Router) {
+        // mutant: weak_counts_as_slow
+        let nodes = self.suspects.iter().chain(&self.weak_nodes);
+        if !nodes.clone().eq(&self.slow_nodes) {
+            self.slow_nodes = nodes.copied().collect();
+            router.emit(Effect::Links(Order::Weak(self.slow_nodes.contains(&router.node))));
+            router.tell_workers(SupervisorCommand::SlowNodes(self.slow_nodes.clone()));
         }
     }
 }

@@ -115,10 +115,10 @@ impl Planner {
         Ok(Planner {
             liveness: Liveness::new(map_store.draft(), sync_seqs, tuning.clone(), now),
             configured_in: map_store.draft().version,
+            relief: Relief::new(map_store.draft(), now),
             map_store,
             quiescence: Quiescence::new(now),
             split_watch: Default::default(),
-            relief: Relief::default(),
             maintenance_since: now,
             planned: now,
             plan_at: now + tuning.plan_interval,
@@ -504,6 +504,7 @@ impl Planner {
         self.relief.review(&cluster_load, &room, self.map_store.draft());
         leader_balance::choose(&mut cluster_load, &mut room, &mut self.map_store, &mut self.relief);
         self.relief.plan(&mut cluster_load, &mut room, &mut self.map_store, may_copy);
+        self.relief.name_weak_nodes(&cluster_load, &room, &mut self.map_store);
         leader_balance::name_successors(&cluster_load, &mut self.map_store);
         out.effects.extend(cluster_load.events.into_iter().map(Effect::Event));
         for group in cluster_load.redirected {

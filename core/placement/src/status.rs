@@ -114,6 +114,9 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
                 .map(|(_, console_metrics)| console_metrics.clone())
                 .unwrap_or_default(),
         );
+        let is_weak = response.is_some() && map.weak_nodes().contains(&member.profile.id);
+        let weakness = || is_weak.then(|| "it is weak: its work has waited for a core".into());
+        let slow_reason = slow.get(&member.profile.id).map(Slowness::to_string).or_else(weakness);
         status.nodes.push(NodeStatus {
             addr: member.profile.client.clone(),
             up: response.is_some(),
@@ -135,8 +138,8 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
                 .as_ref()
                 .and_then(|(report, _)| report.disk_usage.as_ref())
                 .map_or(0, |usage| usage.set_aside_files),
-            slow: slow.contains_key(&member.profile.id),
-            slow_reason: slow.get(&member.profile.id).map(Slowness::to_string),
+            slow: slow_reason.is_some(),
+            slow_reason,
             disk_full_in_seconds: response
                 .as_ref()
                 .and_then(|(report, _)| Some(report.disk_usage.as_ref()?.full_in?.as_secs())),

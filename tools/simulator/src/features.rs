@@ -44,6 +44,8 @@ pub struct Features {
     pub backup: bool,
     /// Shards split during the storms. That is not a fault.
     pub splits: bool,
+    /// A machine is weak before each storm, which so begins as its leaders are moved.
+    pub relief: bool,
     /// Which [thresholds](tallyport_model::Threshold) are small.
     pub small_thresholds: u64,
 }
@@ -72,6 +74,7 @@ impl Features {
             backup: some % 7 < 4,
             splits: some % 13 < 7,
             scripts: some % 17 < 8,
+            relief: faults && some.is_multiple_of(19),
             keyspace: some % 11 < 4,
             small_thresholds: if large_values { 0 } else { rng.pick(&[0, some, some, u64::MAX]) },
         }
@@ -111,6 +114,7 @@ impl Features {
             (self.history_changes, "feature: history changes"),
             (self.backup, "feature: backup"),
             (self.splits, "feature: splits"),
+            (self.relief, "feature: relief"),
             (self.small_thresholds != 0, "feature: small thresholds"),
         ];
         features

@@ -163,7 +163,10 @@ impl Run {
         }
         let mut whole_since = Time::default();
         if self.cluster.setup.features.faults {
-            self.run_single_faults()?;
+            // A single fault must be the only trouble, and a node that has been relieved stays held back.
+            if !self.cluster.setup.features.relief {
+                self.run_single_faults()?;
+            }
             whole_since = self.cluster.now;
         }
         if self.cluster.setup.features.expiry {
@@ -256,6 +259,9 @@ impl Run {
     fn run_storms(&mut self) -> Verdict {
         let mut backup = self.cluster.setup.features.backup.then(|| self.new_backup());
         for _ in 0..self.rng.pick(&[1, 1, 2]) {
+            if self.cluster.setup.features.relief {
+                self.weaken_until_relieved()?;
+            }
             self.begin_storm();
             if self.cluster.setup.features.splits {
                 self.schedule(Duration::ZERO, Action::Split);

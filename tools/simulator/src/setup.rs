@@ -80,6 +80,12 @@ impl Setup {
             // An anchor that forgets attempts while their requests still live must answer `UNKNOWN`.
             self.tuning.shard.gc_delay = Tuning::default().shard.gc_delay;
         }
+        if features.relief {
+            self.nodes = self.nodes.max(3);
+            if rng.chance(0.5) {
+                self.tuning.placement.bulk_log_rate = 1000;
+            }
+        }
         if features.overload {
             self.slowdown = 10;
         }

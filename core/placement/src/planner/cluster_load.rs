@@ -44,7 +44,7 @@ pub(super) struct NodeLoad {
     /// How much larger its replicas will be once they are all copied.
     incoming_bytes: i128,
     /// Known to be down, full, hung or going.
-    is_unfit: bool,
+    pub is_unfit: bool,
     pub replicas: WorkerLoads,
     /// A leader that is [lent](super::relief) counts at its home.
     pub leaders: WorkerLoads,
@@ -88,6 +88,7 @@ impl<'a> ClusterLoad<'a> {
                 let node = liveness.node(id);
                 let staying = member.role == Role::Active && !node.draining && !node.disk_hangs;
                 let uptime = node.uptime(now, tuning).filter(|_| staying);
+                let slow = node.slow.is_some() || map.weak_nodes().contains(&id);
                 NodeLoad {
                     node: id,
                     failure_domain,
@@ -95,8 +96,8 @@ impl<'a> ClusterLoad<'a> {
                     silence: node.silence(now),
                     is_available: uptime.is_some(),
                     is_steady: uptime.is_some_and(|uptime| uptime >= tuning.rebalance_delay)
-                        && node.slow.is_none(),
-                    slow: node.slow.is_some(),
+                        && !slow,
+                    slow,
                     disk_damaged: node.disk_damaged,
                     full_for: node.full_since.map(|since| now - since),
                     room: node.disk_usage.as_ref().map_or(u64::MAX, |usage| usage.room),

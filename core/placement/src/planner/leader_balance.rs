@@ -8,14 +8,11 @@
 use std::{collections::VecDeque, iter};
 
 use tallyport_model::{
-    GroupId, HashMap, HashSet, NodeId, ReplicaId, coverage, event::MoveReason, placement::ShardMap,
+    GroupId, HashMap, HashSet, NodeId, ReplicaId, event::MoveReason, placement::ShardMap,
 };
 
 use super::{
-    cluster_load::ClusterLoad,
-    map_store::MapStore,
-    moves::prefer_leader,
-    relief::{HOLD_IN_BULK, Relief},
+    cluster_load::ClusterLoad, map_store::MapStore, moves::prefer_leader, relief::Relief,
     room::Room,
 };
 use crate::successors;
@@ -72,8 +69,7 @@ pub(super) fn choose(
         let is_slow = cluster_load.node_load(from.node()).slow;
         let is_unfit = cluster_load.is_unfit(group, from);
         let is_taken_over = relief.is_taken_over(cluster_load, map, group);
-        let is_loan =
-            room.is_in_bulk && group != GroupId::MAP && !is_unfit && (is_slow || is_taken_over);
+        let is_eviction = group != GroupId::MAP && !is_unfit && (is_slow || is_taken_over);
         let transfers = if is_slow || is_unfit || is_taken_over {
             Vec::from_iter(search.successor(group))
         } else if group == GroupId::MAP || has_recent_failure || involved.contains(&from.node()) {
@@ -86,10 +82,8 @@ pub(super) fn choose(
         for (moved, to) in transfers {
             let from = preferred(map_store.draft(), moved);
             let mut reason = cluster_load.reason_to_move(moved, from);
-            if is_loan {
-                coverage::reached("placement: a leader that has left in a bulk load stays away");
-                let worker = cluster_load.worker(moved, from.node());
-                relief.lend(moved, worker, to, HOLD_IN_BULK, cluster_load.now);
+            if is_eviction {
+                relief.note_eviction(cluster_load, room, moved, from.node(), to);
                 reason = MoveReason::NodeSlow;
             }
             involved.extend([from.node(), to.node()]);

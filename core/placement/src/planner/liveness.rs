@@ -377,6 +377,11 @@ impl GroupState {
         self.traffic.rate()
     }
 
+    /// The same over half a minute or so.
+    pub fn lasting_rate(&self) -> u64 {
+        self.traffic.lasting_rate()
+    }
+
     pub fn unchanged_for(&self, now: Instant) -> Duration {
         now - self.changed_at
     }

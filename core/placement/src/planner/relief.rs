@@ -9,40 +9,32 @@
 //! A worker that has been relieved gains no leader for a while, and then takes its own back one at a time.
 //! Each relapse makes that while longer, so even wrong guesses soon stop moving anything.
 //!
-//! In a bulk load every machine is slow or stalled now and then, and its leaders leave without being asked.
-//! Those moves are then loans too, so that each costs one change of leader and not three or four.
+//! The busy shards that leave a slow node are loans too. In a bulk load every machine is slow or stalled now and
+//! then, so any leader that leaves is a long loan, so that each costs one change of leader and not three or four.
+
+mod round;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     GroupId, HashMap, HashSet, Instant, NodeId, ReplicaId, coverage,
-    event::MoveReason,
     health::{Cause, Waits},
-    placement::ShardMap,
+    placement::{Property, ShardMap},
 };
 
+use self::round::Round;
 use super::{
     cluster_load::{ClusterLoad, NodeLoad},
     map_store::MapStore,
-    moves::{other_failure_domains, prefer_leader, start_move},
-    rebalance::{balance_stride, steady_nodes_with_space},
+    rebalance::balance_stride,
     room::{Room, Worker, queues},
-    waits::REPORTS_KEPT,
 };
 
-/// A move must shorten the waits of one second's requests by this much in all.
-const LEAST_GAIN: Duration = Duration::from_millis(500);
 /// A shard that serves fewer requests a second returns from a loan at once. It takes twice as many to be lent.
 const IDLE_RATE: u64 = 10;
 /// A shard has little to lose anywhere if it serves fewer requests a second than this, on a worker that is in
 /// turns for no more than this percentage of its time.
 const LIGHT_LOAD: (u64, u8) = (50, 25);
-/// A worker is crowded once it has queued for this many reports. The backlog of a pause is gone sooner.
-const CROWDED_REPORTS: usize = 6;
-/// A worker that is in turns for no more of its time than this can take a leader, whatever it serves.
-const SPARE_BUSY_PERCENT: u8 = 66;
-/// A node loses no more leaders than this in one round.
-const MOVES_PER_ROUND: usize = 2;
 /// How long a worker that has been relieved gains no leader, at first and at most.
 const FIRST_HOLD: Duration = Duration::from_secs(10);
 const LONGEST_HOLD: Duration = Duration::from_secs(300);
@@ -52,7 +44,7 @@ const WEAK_HOLD: Duration = Duration::from_secs(30);
 /// The least if many other nodes have been relieved too.
 const HOLD_AMONG_MANY: Duration = Duration::from_secs(90);
 /// The least in a bulk load, which the node would only fail again.
-pub(super) const HOLD_IN_BULK: Duration = Duration::from_secs(180);
+const HOLD_IN_BULK: Duration = Duration::from_secs(180);
 /// It must then lead each shard for this long before it gains another.
 const TRIAL: Duration = Duration::from_secs(4);
 /// A relapse multiplies that time by this.
@@ -60,9 +52,10 @@ const RELAPSE_FACTOR: u32 = 3;
 /// To be relieved again is a relapse for this long after a hold, or for as long as the hold if that is more.
 const PROBATION: Duration = Duration::from_secs(60);
 
-/// What relief remembers between rounds. A new planner starts with none of it, and measures again.
+/// What relief remembers between rounds. A new planner knows only which nodes the map calls weak.
 #[derive(Default)]
 pub(super) struct Relief {
+    began: Instant,
     loans: BTreeMap<GroupId, Loan>,
     holds: HashMap<Worker, Hold>,
     /// The nodes that were slow in the last round.
@@ -82,11 +75,26 @@ struct Loan {
 
 #[derive(Clone, Copy)]
 struct Hold {
+    /// Whether it was short of a core when it last gave up a leader.
+    is_weak: bool,
+    /// When that was.
+    began: Instant,
     length: Duration,
     until: Instant,
 }
 
 impl Relief {
+    pub fn new(map: &ShardMap, now: Instant) -> Relief {
+        let mut relief = Relief { began: now, ..Relief::default() };
+        for profile in map.weak_nodes().iter().filter_map(|&node| map.profile(node)) {
+            for worker in 0..profile.workers.into() {
+                // mutant: weakness_outlives_planner
+                relief.hold_back_as_weak((profile.id, worker), WEAK_HOLD, now);
+            }
+        }
+        relief
+    }
+
     /// The home of each shard that is lent.
     pub fn homes(&mut self, map: &ShardMap) -> HashMap<GroupId, NodeId> {
         self.loans.retain(|group, loan| {
@@ -107,8 +115,7 @@ impl Relief {
         let now = cluster_load.now;
         self.holds.retain(|&(node, _), hold| {
             // A node that has been away may have been mended, and its leaders left for that reason.
-            let is_up =
-                map.members.contains_key(&node) && cluster_load.node_load(node).is_available;
+            let is_up = map.members.contains_key(&node) && !cluster_load.node_load(node).is_unfit;
             is_up && now - hold.until < PROBATION.max(hold.length)
         });
         for (&group, assignment) in map.groups.range(..GroupId::MAP) {
@@ -132,12 +139,12 @@ impl Relief {
             // Its neighbours test its network and its disk while it leads nothing, but cannot test its cores.
             if cause == Cause::Pauses && !were_slow.contains(&node) {
                 let workers = 0..node_load.leaders.workers();
-                workers.for_each(|worker| self.hold_back((node, worker), WEAK_HOLD, now));
+                workers.for_each(|worker| self.hold_back_as_weak((node, worker), WEAK_HOLD, now));
             }
         }
         self.loans.retain(|_, loan| {
             let [home, host] = [loan.home, loan.host.node()].map(|it| cluster_load.node_load(it));
-            home.is_available && (!home.slow || room.is_in_bulk) && host.failure_domain.may_lead
+            home.is_available && host.failure_domain.may_lead
         });
     }
 
@@ -155,16 +162,27 @@ impl Relief {
             && cluster_load.eligible_leaders(group, assignment).any(|it| Some(it.node()) == leader)
     }
 
-    /// Notes that the shard leaves a worker, which should then gain none for at `least` so long.
-    pub fn lend(
+    /// Notes that a shard leaves a node that is slow, or has lost it in a bulk load. If the shard is busy that is a
+    /// loan, since moves that only even out the counts would all have to be undone.
+    pub fn note_eviction(
         &mut self,
+        cluster_load: &ClusterLoad,
+        room: &Room,
         group: GroupId,
-        from: Worker,
+        from: NodeId,
         to: ReplicaId,
-        least: Duration,
-        now: Instant,
     ) {
-        self.hold_back(from, least, now);
+        let from = cluster_load.worker(group, from);
+        if room.is_in_bulk {
+            self.hold_back(from, HOLD_IN_BULK, cluster_load.now);
+        }
+        if room.is_in_bulk || is_busy(cluster_load, group) {
+            coverage::reached("placement: a leader that has left by itself is lent");
+            self.lend(group, from, to);
+        }
+    }
+
+    fn lend(&mut self, group: GroupId, from: Worker, to: ReplicaId) {
         let home = self.loans.remove(&group).map_or(from.0, |loan| loan.home);
         if home != to.node() {
             self.loans.insert(group, Loan { home, left: from.0, host: to });
@@ -180,7 +198,17 @@ impl Relief {
             None => least,
         };
         let length = length.max(least);
-        self.holds.insert(worker, Hold { length, until: now + length });
+        let is_weak = self.is_held_as_weak(worker, now);
+        self.holds.insert(worker, Hold { is_weak, began: now, length, until: now + length });
+    }
+
+    fn is_held_as_weak(&self, worker: Worker, now: Instant) -> bool {
+        self.is_held(worker, now) && self.holds[&worker].is_weak
+    }
+
+    fn hold_back_as_weak(&mut self, worker: Worker, least: Duration, now: Instant) {
+        self.hold_back(worker, least, now);
+        self.holds.entry(worker).and_modify(|hold| hold.is_weak = true);
     }
 
     fn is_held(&self, worker: Worker, now: Instant) -> bool {
@@ -204,7 +232,8 @@ impl Relief {
         if is_light && !room.is_in_bulk {
             return true;
         }
-        let (here, there) = (room.usual_wait(from), room.usual_wait(to));
+        // A worker that queues beside most others would only have to give the shard up again.
+        let (here, there) = (room.usual_wait(from).min(room.typical_wait), room.usual_wait(to));
         let has_been_tried = |group| {
             let led_for = cluster_load.state(group).map(|it| it.unchanged_for(cluster_load.now));
             cluster_load.has_settled(group) && led_for >= Some(TRIAL)
@@ -237,6 +266,41 @@ impl Relief {
         round.end_loans();
     }
 
+    /// Names in the map the nodes most of whose workers have been emptied for their weakness. Everybody then treats
+    /// them as slow, until their holds end or their shards have little to do.
+    pub fn name_weak_nodes(
+        &self,
+        cluster_load: &ClusterLoad,
+        room: &Room,
+        map_store: &mut MapStore,
+    ) {
+        let (map, now) = (map_store.draft(), cluster_load.now);
+        // Every shard seems idle until its rate has been measured.
+        if now - self.began < cluster_load.liveness.tuning.rebalance_delay
+            || self.holds.is_empty() && map.weak_nodes().is_empty()
+        {
+            return;
+        }
+        let is_weak = |node_load: &&NodeLoad| {
+            let (node, workers) = (node_load.node, node_load.leaders.workers());
+            let emptied = (0..workers).map(|worker| (node, worker)).filter(|&worker| {
+                self.is_held_as_weak(worker, now) && room.led(worker).shards.is_empty()
+            });
+            let mut held = map.groups.iter().filter(|(_, it)| it.replica_on(node).is_some());
+            2 * emptied.count() > workers && held.any(|(&group, _)| is_busy(cluster_load, group))
+        };
+        let nodes = &cluster_load.node_loads;
+        let mut weak: Vec<_> = nodes.iter().filter(is_weak).map(|it| it.node).collect();
+        // The others have to take their clients.
+        weak.sort_by_key(|node| !map.weak_nodes().contains(node));
+        weak.truncate((nodes.len() + 2) / 5);
+        weak.sort_unstable();
+        if weak != map.weak_nodes() {
+            coverage::reached("placement: the map names other weak nodes");
+            map_store.set_property(Property::WeakNodes(weak));
+        }
+    }
+
     /// The workers whose reports have yet to show what the last moves have done.
     fn unsettled_workers(&self, cluster_load: &ClusterLoad, map: &ShardMap) -> HashSet<Worker> {
         let mut workers = HashSet::default();
@@ -251,186 +315,6 @@ impl Relief {
     }
 }
 
-/// A shard that could leave a worker, and how long its requests wait there.
-#[derive(Clone, Copy)]
-struct Departure {
-    group: GroupId,
-    rate: u64,
-    from: Worker,
-    wait: Duration,
-}
-
-/// One round of relief.
-struct Round<'r, 'a> {
-    relief: &'r mut Relief,
-    cluster_load: &'r mut ClusterLoad<'a>,
-    room: &'r mut Room<'a>,
-    map_store: &'r mut MapStore,
-    unsettled: HashSet<Worker>,
-    /// How many more times every node may be looked at, as a place for a copy.
-    searches: usize,
-}
-
-impl Round<'_, '_> {
-    fn relieve_every_node(&mut self) {
-        let steady = self.cluster_load.node_loads.iter().filter(|it| it.is_steady);
-        for (node, workers) in steady.map(|it| (it.node, it.leaders.workers())).collect::<Vec<_>>()
-        {
-            let relieved = (0..workers).filter(|&worker| self.relieve((node, worker)));
-            relieved.take(MOVES_PER_ROUND).for_each(drop);
-        }
-    }
-
-    /// Moves one leader from the worker if that is worth it, and says whether it did.
-    fn relieve(&mut self, from: Worker) -> bool {
-        // A very weak worker would not be cured by losing one leader, so nothing waits to see that.
-        let is_urgent = self.room.is_very_weak(from);
-        let weakness = self.room.weakness(from);
-        let wait = weakness.unwrap_or_else(|| self.room.crowding(from, CROWDED_REPORTS));
-        if wait < Waits::MARGIN || !is_urgent && self.unsettled.contains(&from) {
-            return false;
-        }
-        // mutant: crowded_keeps_busiest
-        let kept = usize::from(weakness.is_none());
-        let shards = self.room.led(from).shards.iter().skip(kept);
-        let shards =
-            shards.filter(|it| it.0 >= 2 * IDLE_RATE && self.cluster_load.has_settled(it.1));
-        let departures: Vec<_> =
-            shards.map(|&(rate, group)| Departure { group, rate, from, wait }).collect();
-
-        let transfer = departures.iter().find_map(|&departure| {
-            let worker = |to: &ReplicaId| self.cluster_load.worker(departure.group, to.node());
-            let able = self.able_followers(departure.group).filter(|to| {
-                let to = worker(to);
-                self.has_room(departure, to)
-                    && (is_urgent || !self.unsettled.contains(&to))
-                    && (weakness.is_some()
-                        || self.evens_out(departure, to)
-                        || self.room.busy_percent(to) <= SPARE_BUSY_PERCENT)
-            });
-            // A worker that hands over by itself meanwhile goes by the named successors, which are spread evenly.
-            let successor = self.map_store.draft().groups[&departure.group].target.get(1);
-            let load = |to: &ReplicaId| {
-                let bias = if Some(to) == successor { 0 } else { departure.rate / 2 };
-                self.room.led(worker(to)).rate().saturating_add(bias)
-            };
-            Some((departure, able.min_by_key(load)?))
-        });
-        let copy = || departures.iter().find_map(|&it| Some((it, self.start_copy(it)?)));
-        let Some((departure, to)) = transfer.or_else(copy) else { return false };
-        coverage::reached("placement: a leader leaves a worker that queues");
-        let least = match weakness {
-            _ if self.room.is_in_bulk => HOLD_IN_BULK,
-            _ if self.room.is_one_of_many(from.0) => HOLD_AMONG_MANY,
-            Some(_) => WEAK_HOLD,
-            None => FIRST_HOLD,
-        };
-        self.relief.lend(departure.group, from, to, least, self.cluster_load.now);
-        self.transfer(departure.group, from, to, MoveReason::Queueing);
-        true
-    }
-
-    /// The followers that could lead the shard now, and have no failure to get over.
-    fn able_followers(&self, group: GroupId) -> impl Iterator<Item = ReplicaId> {
-        let assignment = &self.map_store.draft().groups[&group];
-        self.cluster_load.eligible_leaders(group, assignment).filter(|replica| {
-            assignment.leaving.is_empty() && may_host(self.cluster_load.node_load(replica.node()))
-        })
-    }
-
-    /// Whether the shard would wait so much less on that worker as to pay for the move.
-    fn has_room(&self, Departure { rate, wait, .. }: Departure, to: Worker) -> bool {
-        let there = self.room.usual_wait(to);
-        // mutant: relief_needs_room
-        queues(wait, there)
-            && (wait - there).as_secs_f64() * rate as f64 >= LEAST_GAIN.as_secs_f64()
-            && !self.relief.is_held(to, self.cluster_load.now)
-    }
-
-    /// Whether that worker would then still serve clearly less than the crowded one does now.
-    fn evens_out(&self, Departure { rate, from, .. }: Departure, to: Worker) -> bool {
-        let here = self.room.led(from).rate();
-        self.room.led(to).rate().saturating_add(rate) <= here - here / 8
-    }
-
-    /// Gives the shard a replica on a node that has room, if a lasting crowd is more than its own nodes can
-    /// share. Weakness and an even load copy nothing, and a node makes one such copy at a time.
-    fn start_copy(&mut self, departure: Departure) -> Option<ReplicaId> {
-        let Departure { group, from, .. } = departure;
-        let lasting = Departure { wait: self.room.crowding(from, REPORTS_KEPT), ..departure };
-        let (cluster_load, map) = (&*self.cluster_load, self.map_store.draft());
-        let assignment = &map.groups[&group];
-        let is_free = |it: &NodeLoad| it.is_steady && it.copies == 0;
-        if lasting.wait < Waits::MARGIN
-            || !cluster_load.is_stable(group, assignment)
-            || !assignment.target.iter().all(|it| is_free(cluster_load.node_load(it.node())))
-        {
-            return None;
-        }
-        self.searches = self.searches.checked_sub(1)?;
-        if !self.room.has_hot_shards(from) {
-            return None;
-        }
-        let options = assignment.target.iter().filter_map(|&replaced| {
-            let others = other_failure_domains(cluster_load, assignment, Some(replaced));
-            let overlaps = cluster_load.node_load(replaced.node()).failure_domain.overlaps(&others);
-            let nodes = steady_nodes_with_space(cluster_load, group, assignment, replaced)
-                .filter(|it| is_free(it) && may_host(it))
-                .filter(|it| it.failure_domain.overlaps(&others) <= overlaps);
-            let workers = nodes.map(|it| cluster_load.worker(group, it.node)).filter(|&to| {
-                !self.unsettled.contains(&to)
-                    && self.has_room(lasting, to)
-                    && self.evens_out(lasting, to)
-            });
-            let costs = workers.map(|to| {
-                let is_stray = map.cells().is_stray(group, to.0);
-                (self.room.led(to).rate(), is_stray, replaced.node() == from.0, replaced, to.0)
-            });
-            costs.min()
-        });
-        let (.., replaced, to) = options.min()?;
-        coverage::reached("placement: a replica moves to relieve a leader");
-        start_move(self.cluster_load, self.map_store, group, from.0, Some(replaced), to);
-        self.map_store.draft().groups[&group].replica_on(to)
-    }
-
-    /// Gives leaders back to the homes that have room again, unless that would bring a crowd back too.
-    fn end_loans(&mut self) {
-        for (group, loan) in self.relief.loans.clone() {
-            let nodes = [loan.host.node(), loan.home];
-            let [host, home] = nodes.map(|node| self.cluster_load.worker(group, node));
-            let Some(rate) = self.cluster_load.state(group).map(|it| it.rate()) else { continue };
-            let evens_out =
-                self.room.led(home).rate().saturating_add(rate.saturating_add(rate / 2))
-                    <= self.room.led(host).rate().saturating_add(4 * IDLE_RATE);
-            // mutant: crowd_stays_spread
-            if !evens_out
-                || [host, home].iter().any(|it| self.unsettled.contains(it))
-                || !self.relief.may_take(self.cluster_load, self.room, group, nodes)
-            {
-                continue;
-            }
-            let back = self.able_followers(group).find(|it| it.node() == loan.home);
-            if let Some(to) = back {
-                coverage::reached("placement: a leader that was lent returns");
-                self.transfer(group, host, to, MoveReason::Balance);
-            }
-            if back.is_some()
-                || self.map_store.draft().groups[&group].replica_on(loan.home).is_none()
-            {
-                self.relief.loans.remove(&group);
-            }
-        }
-    }
-
-    fn transfer(&mut self, group: GroupId, from: Worker, to: ReplicaId, why: MoveReason) {
-        let worker = self.cluster_load.worker(group, to.node());
-        self.room.transfer(group, from, worker);
-        self.unsettled.extend([from, worker]);
-        prefer_leader(self.cluster_load, self.map_store, group, from.0, to, why);
-    }
-}
-
-fn may_host(node_load: &NodeLoad) -> bool {
-    node_load.is_steady && node_load.failure_domain.may_lead
+fn is_busy(cluster_load: &ClusterLoad, group: GroupId) -> bool {
+    cluster_load.state(group).is_some_and(|it| it.rate() >= LIGHT_LOAD.0)
 }

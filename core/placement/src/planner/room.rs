@@ -7,18 +7,16 @@ use std::time::Duration;
 
 use tallyport_model::{GroupId, HashMap, HashSet, NodeId, health::Waits, placement::ShardMap};
 
-use super::{
-    cluster_load::ClusterLoad,
-    waits::{REPORTS_KEPT, WaitHistory},
-};
+use super::{cluster_load::ClusterLoad, waits::WaitHistory};
 
 /// A worker is weak once this many reports in a row have shown it.
 const WEAK_REPORTS: usize = 3;
-/// Each must show that it was denied a core for this much more of its time than the median worker usually is,
+/// Each must show that it was denied a core for this much more of its time than the median worker is,
 /// and that its work waited this long for that.
 const EXCESS_DENIAL_PERCENT: u8 = 25;
 const LEAST_DENIAL: Duration = Duration::from_micros(500);
-/// If one node in this many has lately been relieved, and at least two, another must queue for longer before it is.
+/// If one node in this many has lately been relieved, and at least two, another must have been weak for most
+/// of half a minute before it is.
 const IN_TURN_DIVISOR: usize = 5;
 
 /// A node, and the number of one of its workers.
@@ -46,7 +44,7 @@ pub(super) struct Room<'a> {
     histories: HashMap<NodeId, &'a WaitHistory>,
     led: HashMap<Worker, Led>,
     /// The usual wait of the median worker, and the percentage of the time for which that is denied a core.
-    typical_wait: Duration,
+    pub typical_wait: Duration,
     typical_denial: u8,
     /// The nodes that have lately been relieved.
     relieved: HashSet<NodeId>,
@@ -72,7 +70,7 @@ impl<'a> Room<'a> {
             (0..node_load.leaders.workers()).map(|worker| (history(node_load.node), worker))
         });
         let figures = workers.map(|(history, worker)| {
-            (history.usual(worker, Waits::total), history.usual(worker, Waits::denied_percent))
+            (history.usual(worker, Waits::total), history.latest(worker, Waits::denied_percent))
         });
         // A worker with no work says nothing of what work has to wait for.
         let (waits, denials) = figures.filter(|(wait, _)| !wait.is_zero()).unzip();
@@ -95,12 +93,12 @@ impl<'a> Room<'a> {
         self.led.get(&worker).unwrap_or(NOTHING)
     }
 
-    /// Whether the worker's average shard serves a quarter more than the cluster's does.
+    /// Whether the worker's busiest shard serves a quarter more than the cluster's average one.
     pub fn has_hot_shards(&self, worker: Worker) -> bool {
         let shards: usize = self.led.values().map(|led| led.shards.len()).sum();
         let rate: u128 = self.led.values().map(|led| u128::from(led.rate())).sum();
-        let led = self.led(worker);
-        4 * u128::from(led.rate()) * shards as u128 >= 5 * rate * led.shards.len() as u128
+        let busiest = self.led(worker).shards.first().map_or(0, |it| it.0);
+        4 * u128::from(busiest) * shards as u128 >= 5 * rate
     }
 
     /// Notes that a shard's leader is to move.
@@ -126,38 +124,40 @@ impl<'a> Room<'a> {
         others * IN_TURN_DIVISOR >= self.histories.len() && others > 1
     }
 
-    /// How many reports must show that the node queues, if `usually` so many would do.
-    fn patience(&self, node: NodeId, usually: usize) -> usize {
-        if self.is_one_of_many(node) { REPORTS_KEPT } else { usually }
-    }
-
-    /// The wait that the worker's own load has caused in each of so many latest reports.
+    /// The wait that the worker's own load has caused in each of so many latest reports. It is not the load's
+    /// doing while the worker is denied a core.
     pub fn crowding(&self, (node, worker): Worker, reports: usize) -> Duration {
-        let reports = self.patience(node, reports);
         let history = self.histories.get(&node);
-        history.map_or(Duration::ZERO, |it| it.sustained(worker, reports, Waits::own))
+        let own = |waits| if self.is_denied(waits) { Duration::ZERO } else { Waits::own(waits) };
+        history.map_or(Duration::ZERO, |it| it.sustained(worker, reports, own))
     }
 
-    /// The wait that each of so many latest reports shows, if each also shows that the worker is denied a
+    /// The wait that each of the latest reports shows, if each also shows that the worker is denied a
     /// core far more than most are.
-    fn wait_for_a_core(&self, (node, worker): Worker, reports: usize) -> Option<Duration> {
-        let wait = self.histories.get(&node)?.sustained(worker, reports, |waits| {
-            let is_denied = waits.core.get() >= LEAST_DENIAL
-                && waits.denied_percent() >= self.typical_denial + EXCESS_DENIAL_PERCENT;
-            if is_denied { waits.total() } else { Duration::ZERO }
+    fn wait_for_a_core(&self, (node, worker): Worker) -> Option<Duration> {
+        let wait = self.histories.get(&node)?.sustained(worker, WEAK_REPORTS, |waits| {
+            if self.is_denied(waits) { waits.total() } else { Duration::ZERO }
         });
         (!wait.is_zero()).then_some(wait)
     }
 
+    fn is_denied(&self, waits: Waits) -> bool {
+        waits.core.get() >= LEAST_DENIAL
+            && waits.denied_percent() >= self.typical_denial + EXCESS_DENIAL_PERCENT
+    }
+
     /// This shows even in a worker that leads nothing, and so has no queue.
     pub fn is_short_of_a_core(&self, worker: Worker) -> bool {
-        self.wait_for_a_core(worker, WEAK_REPORTS).is_some()
+        self.wait_for_a_core(worker).is_some()
     }
 
     /// How long the worker's work waits, if it has been short of a core for long enough to act on. No leader
     /// would take such a wait with it.
     pub fn weakness(&self, worker: Worker) -> Option<Duration> {
-        self.wait_for_a_core(worker, self.patience(worker.0, WEAK_REPORTS))
+        let is_mostly_denied =
+            || self.histories[&worker.0].mostly(worker.1, |it| self.is_denied(it));
+        self.wait_for_a_core(worker)
+            .filter(|_| !self.is_one_of_many(worker.0) || is_mostly_denied())
     }
 
     /// Whether half of that wait would still be a queue beside most workers.

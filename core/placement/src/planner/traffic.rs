@@ -7,6 +7,8 @@ use tallyport_model::Instant;
 
 /// A rate is smoothed over about this many reports, so that a burst counts for little.
 const SMOOTHING: u32 = 8;
+/// The lasting rate is smoothed over this many, so that a swing of some seconds counts for little too.
+const LASTING_SMOOTHING: u32 = 64;
 
 /// One shard's traffic.
 pub(super) struct Traffic {
@@ -15,15 +17,20 @@ pub(super) struct Traffic {
     samples: u32,
     /// Requests a second, smoothed.
     rate: f64,
+    lasting_rate: f64,
 }
 
 impl Traffic {
     pub fn new(requests: u64, now: Instant) -> Traffic {
-        Traffic { sample: (now, requests), samples: 0, rate: 0.0 }
+        Traffic { sample: (now, requests), samples: 0, rate: 0.0, lasting_rate: 0.0 }
     }
 
     pub fn rate(&self) -> u64 {
         self.rate as u64
+    }
+
+    pub fn lasting_rate(&self) -> u64 {
+        self.lasting_rate as u64
     }
 
     /// Starts counting from here, since each leader has a count of its own.
@@ -36,10 +43,15 @@ impl Traffic {
         let elapsed = now - self.sample.0;
         if elapsed >= interval {
             let rate = requests.saturating_sub(self.sample.1) as f64 / elapsed.as_secs_f64();
-            self.samples = (self.samples + 1).min(SMOOTHING);
+            self.samples = (self.samples + 1).min(LASTING_SMOOTHING);
             // A node that has nothing new to say may report rarely.
-            let weight = elapsed.div_duration_f64(interval * self.samples);
-            self.rate += (rate - self.rate) * weight.min(1.0);
+            let weight = |samples| elapsed.div_duration_f64(interval * samples).min(1.0);
+            self.rate += (rate - self.rate) * weight(self.samples.min(SMOOTHING));
+            self.lasting_rate += (rate - self.lasting_rate) * weight(self.samples);
+            // A crowd is no swing, and what came before it says nothing.
+            if self.rate > 2.0 * self.lasting_rate {
+                (self.lasting_rate, self.samples) = (self.rate, self.samples.min(SMOOTHING));
+            }
             self.sample = (now, requests);
         }
     }

@@ -9,7 +9,9 @@ use std::{collections::VecDeque, time::Duration};
 use tallyport_model::{Instant, health::Waits};
 
 /// This many reports are kept.
-pub(super) const REPORTS_KEPT: usize = 16;
+const REPORTS_KEPT: usize = 64;
+/// What is usual is judged by this many.
+pub(super) const RECENT_REPORTS: usize = 16;
 /// A wait that two of this many latest reports show is usual, however new it is.
 const LATEST: usize = 3;
 /// After a silence of this many intervals, the earlier reports say nothing about the present.
@@ -51,11 +53,25 @@ impl WaitHistory {
         least.filter(|_| self.reports.len() >= reports).unwrap_or_default()
     }
 
-    /// The figure that a quarter of the reports reach, or most of the latest if that is higher.
+    /// Whether this holds of three quarters of all the reports that are kept.
+    pub fn mostly(&self, worker: usize, holds: impl Fn(Waits) -> bool) -> bool {
+        let count = self.of(worker).filter(|&waits| holds(waits)).count();
+        4 * count >= 3 * self.reports.len().max(RECENT_REPORTS)
+    }
+
+    /// The figure that a quarter of the recent reports reach, or most of the latest if that is higher.
     pub fn usual<T: Ord + Copy + Default>(&self, worker: usize, figure: fn(Waits) -> T) -> T {
-        let mut figures = [T::default(); REPORTS_KEPT];
+        let mut figures = [T::default(); RECENT_REPORTS];
         figures.iter_mut().zip(self.of(worker)).for_each(|(slot, waits)| *slot = figure(waits));
-        let latest = *figures[..LATEST].select_nth_unstable(LATEST / 2).1;
-        latest.max(*figures.select_nth_unstable(REPORTS_KEPT - 1 - self.reports.len() / 4).1)
+        let place = RECENT_REPORTS - 1 - self.reports.len().min(RECENT_REPORTS) / 4;
+        let quartile = *figures.select_nth_unstable(place).1;
+        self.latest(worker, figure).max(quartile)
+    }
+
+    /// The figure that most of the latest few reports reach.
+    pub fn latest<T: Ord + Copy + Default>(&self, worker: usize, figure: fn(Waits) -> T) -> T {
+        let mut figures = [T::default(); LATEST];
+        figures.iter_mut().zip(self.of(worker)).for_each(|(slot, waits)| *slot = figure(waits));
+        *figures.select_nth_unstable(LATEST / 2).1
     }
 }

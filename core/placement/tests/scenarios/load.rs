@@ -1,10 +1,10 @@
 //! Leaders go from workers that queue to workers that have room, and then stay where they are.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use tallyport_model::{
     GroupId,
-    event::{Event, MoveReason},
+    event::Event,
     health::{Cause, Slowness},
 };
 
@@ -61,8 +61,6 @@ fn busiest(harness: &Harness, rates: &[u64]) -> u64 {
     100 * loads.max().unwrap() * led.len() as u64 / rates.iter().sum::<u64>()
 }
 
-/// Noise may take a worker that is nearly full over the edge at any time, so there may be one more move
-/// for every ten shards. No leader may move twice, or move back.
 #[track_caller]
 fn assert_settled(harness: &mut Harness, rates: &[u64]) {
     offer(harness, rates, seconds(60));
@@ -72,14 +70,7 @@ fn assert_settled(harness: &mut Harness, rates: &[u64]) {
         matches!(event, Event::PreferredLeaderChanged { .. } | Event::ReplicaMoveBegan { .. })
     };
     harness.events.retain(is_move);
-    let (events, mut moved) = (&harness.events, BTreeSet::new());
-    let is_churn = |event: &Event| match event {
-        Event::PreferredLeaderChanged { group, reason, .. } => {
-            *reason != MoveReason::Queueing || !moved.insert(*group)
-        }
-        _ => false,
-    };
-    assert!(events.len() <= rates.len() / 10 && !events.iter().any(is_churn), "{events:?}");
+    assert_eq!(harness.events, []);
 }
 
 #[test]
@@ -108,7 +99,7 @@ fn a_crowd_on_the_shards_of_one_node_is_spread_over_the_cluster_within_a_minute(
 
 #[test]
 fn any_uneven_load_settles_and_its_end_restores_the_even_layout() {
-    for seed in 0..6 {
+    for seed in 0..12 {
         let mut harness = Harness::in_zones([5, 12, 18][seed % 3], 1, 2);
         harness.rng.seed(seed as u64);
         let rates: Vec<_> = harness.shards().iter().map(|_| 200 << harness.rng.u8(..7)).collect();
@@ -125,8 +116,8 @@ fn any_uneven_load_settles_and_its_end_restores_the_even_layout() {
 
 /// In an overload a shard's rate is what it can serve, and that swings as its leader's neighbours change.
 #[test]
-fn rates_that_swing_about_one_mean_move_nothing_if_all_have_room_or_none_has() {
-    for percent in [50, 250] {
+fn rates_that_swing_about_one_mean_move_nothing_however_full_the_workers_are() {
+    for percent in [50, 70, 85, 100, 250] {
         let (mut harness, rates) = loaded(9, 6, percent);
         for _ in 0..48 {
             let rates: Vec<_> = rates.iter().map(|_| harness.rng.u64(400..1600)).collect();
@@ -194,6 +185,33 @@ fn a_weak_node_is_relieved_at_once_and_takes_its_work_back_by_degrees() {
     let is_gradual = counts.windows(3).all(|it| it[2] <= it[0] + 1);
     assert!(counts[25] == 0 && is_gradual && counts[49] == led, "{counts:?}");
     assert_eq!((leader_moves(&harness), harness.moves()), (2 * led, 0));
+}
+
+#[test]
+fn the_map_names_a_weak_node_while_it_is_held_back_and_has_work() {
+    let (mut harness, rates) = loaded(9, 4, 50);
+    let planner = harness.leader_of(GroupId::MAP).unwrap();
+    let id = harness.nodes[planner].disk.id;
+    set_core(&mut harness, planner, 0.3);
+    offer(&mut harness, &rates, seconds(4));
+    assert_eq!((harness.map().weak_nodes(), led_by(&harness, planner)), (&[id][..], 0));
+    let status = harness.status();
+    let reasons: Vec<_> = status.nodes.iter().filter_map(|it| it.slow_reason.as_ref()).collect();
+    assert!(matches!(reasons[..], [reason] if reason.contains("weak")), "{reasons:?}");
+    assert!(status.verdict.starts_with("DEGRADED"), "{}", status.verdict);
+
+    // It looks well now that it leads nothing, and the new planner has never seen it otherwise.
+    offer(&mut harness, &rates, seconds(20));
+    assert_ne!(harness.leader_of(GroupId::MAP), Some(planner));
+    assert_eq!((harness.map().weak_nodes(), led_by(&harness, planner)), (&[id][..], 0));
+    assert_eq!(harness.moves(), 0);
+
+    harness = loaded(9, 4, 50).0;
+    set_core(&mut harness, 0, 0.3);
+    offer(&mut harness, &rates, seconds(4));
+    assert_eq!(harness.map().weak_nodes().len(), 1);
+    offer(&mut harness, &vec![0; rates.len()], seconds(24));
+    assert_eq!(harness.map().weak_nodes(), []);
 }
 
 /// A node that leads nothing may have no work to wait for, and then looks well.

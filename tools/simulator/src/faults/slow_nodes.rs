@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     GroupId,
+    event::{Event, MoveReason},
     placement::{AdminAnswer, AdminRequest},
     request::Request,
 };
@@ -76,6 +77,24 @@ impl Run {
             SlowNodeEvicted,
             "with {degradation:?}, m{victim} leads {led:?}"
         );
+        Ok(())
+    }
+
+    /// Under a steady load, a leader's machine is denied its core for too briefly at a time to be called slow.
+    /// This ends once the planner has begun to relieve it, or has had the time to.
+    pub fn weaken_until_relieved(&mut self) -> Verdict {
+        let Some(&(victim, _)) = self.cluster.leaders().get(&GroupId(0)) else { return Ok(()) };
+        say!(self.cluster, "== m{victim} is weak");
+        let (seen, end) = (self.cluster.events.len(), self.cluster.now + seconds(5));
+        let every = millis(24) / u32::from(self.cluster.setup.shards.max(2));
+        let is_relief = |(.., event): &(_, _, Event)| {
+            matches!(event, Event::PreferredLeaderChanged { reason: MoveReason::Queueing, .. })
+        };
+        while self.cluster.now < end && !self.cluster.events[seen..].iter().any(is_relief) {
+            let process = &mut self.cluster.machines[victim].process;
+            process.iter_mut().for_each(|process| process.pause(self.cluster.now + millis(29)));
+            self.offer(Traffic { every, degraded: None }, millis(32))?;
+        }
         Ok(())
     }
 

@@ -109,6 +109,9 @@ fn one_weak_node_is_relieved(weaken: impl FnOnce(&mut OverloadRun, usize)) {
     let story = format!("{load:.0?}: {calm:.1?}, {first:.1?}, {later:.1?}, {elections} {causes:?}");
     println!("{story}");
     assert!(later.iter().all(|&p99| p99 <= 2 * calm) && elections <= 12, "{story}");
+    // A balancer is told to send no clients to a node that has been relieved of all its leaders.
+    let process = overload.run.cluster.machines[victim].process.as_ref().expect("it runs");
+    assert_eq!(process.threads[0].worker.report().slow, overload.shards_led_by(victim) == 0);
 
     overload.set_quota(victim, None);
     overload.offer(Load::Resent(400.0), seconds(35)).unwrap();

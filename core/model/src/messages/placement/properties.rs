@@ -32,6 +32,8 @@ pub enum Property {
     InheritedShards(super::InheritedShards),
     /// Whether a restore keeps the cluster shut, as far as the planner could last tell.
     ShutForRestore(bool),
+    /// The nodes that the planner keeps from leading, because their work has waited for a core.
+    WeakNodes(Vec<crate::NodeId>),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.
@@ -69,6 +71,15 @@ impl super::ShardMap {
     /// Whether the cluster is known to have several machines, and so several wall clocks.
     pub fn spans_machines(&self) -> bool {
         self.properties.0.iter().any(|it| **it == Property::SpansMachines(true))
+    }
+
+    /// The nodes that are kept from leading for want of a core. They count as slow.
+    pub fn weak_nodes(&self) -> &[crate::NodeId] {
+        let nodes = self.properties.find(|property| match property {
+            Property::WeakNodes(nodes) => Some(&nodes[..]),
+            _ => None,
+        });
+        nodes.unwrap_or_default()
     }
 
     /// Whether the cluster is known to be a standby, or to be in the middle of a restore.
