@@ -38,7 +38,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [turn cost](decisions/turn-cost.md) | What an entry, a frame and a turn cost on three nodes and in a fleet, and a Raft of our own in place of raft-rs. |
 | [light-load](decisions/light-load.md) | Spacing turns and syncs on a lightly loaded node, and why packets and threads still cost most. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
-| [coordinator-data-path](decisions/coordinator-data-path.md) | Flat parts, IDs that are their own index, quiet calls, and seats for simple reads. |
+| [coordinator-data-path](decisions/coordinator-data-path.md) | Flat parts, IDs that are their own index, quiet calls, seats for simple reads, and one cache line for a route. |
 | [read-batches](decisions/read-batches.md) | A turn's simple reads share one message for each shard, and only one that meets trouble gets a task. |
 | [follower-acks](decisions/follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |
 | [free-pages](decisions/free-pages.md) | What breaks the budget in a long run of `peak`, and why a busy node keeps its free pages. |
@@ -55,6 +55,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [admission-control](decisions/admission-control.md) | A window for each destination, and why that alone did not stop the collapse. |
 | [shared-connection-overload](decisions/shared-connection-overload.md) | How a session tells too many callers from a bulk load, and refuses only the first. |
 | [overload-detection](decisions/overload-detection.md) | Where the time of failing overload seeds went, a quicker test of overload, and a delay target that suits real machines. |
+| [one queue](decisions/one-queue.md) | One queue for each worker, why forty machines refused work while idle, low priority, and a share for resends. |
 | [pressure](decisions/pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
 | [congestion window](decisions/congestion-window.md) | One limiter that sees a full network, and why it is a window and not a rate. |
 | [packet rate](decisions/packet-rate.md) | A packet rate that rises while the network and the workers have room. |

@@ -1,6 +1,6 @@
 # One window for the whole worker, which sees a full network
 
-**Conclusion.** When requests have surged and round trips show a changing delay, a worker limits its requests in flight to all shards together. With it, 96 nodes on a full network kept most of their capacity in a fourfold surge, and recovered in under 10 s. Without it they fell to no commits.
+**Conclusion.** The window is now the worker's permit in [the one queue](one-queue.md), with the same law. When requests have surged and round trips show a changing delay, a worker limits its requests in flight to all shards together. With it, 96 nodes on a full network kept most of their capacity in a fourfold surge, and recovered in under 10 s. Without it they fell to no commits.
 Those runs came before the last tuning. [A later entry](surges-and-stalls.md) has the runs since then, and the simulated backlog no longer has [bad seconds](#what-is-left) or elections.
 It works only because leaders also stop repeating ReadIndex rounds in a late cluster.
 

@@ -1,6 +1,6 @@
 # Finding an overload quickly, and what the windows got wrong
 
-**Conclusion.** An overload is now found in 60 ms and not 250, hot keys have windows of their own on each shard, and a window no longer oscillates. Two tests that had been loosened are restored.
+**Conclusion.** [One queue](one-queue.md) now has one detector for all classes, and sheds only at a pressed shard. An overload is now found in 60 ms and not 250, hot keys have windows of their own on each shard, and a window no longer oscillates. Two tests that had been loosened are restored.
 Busy but unsaturated machines are no longer throttled. The simulator's overload check is little better than before, and the mechanisms are no fewer. [The figures](#results) say what was reached.
 
 **The problem.** [The design that follows reported pressure](pressure.md) ended the slow collapse, but 172 of 500 fresh simulator seeds failed, and `scripts/overload` passed one seed in ten. Tuning single constants had not helped.

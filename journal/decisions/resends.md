@@ -1,6 +1,6 @@
 # First sends go first, and the refusals of resends are held
 
-**Conclusion.** A node marks each `ASYNC` command that it refuses. When the command returns it gets only spare room, and otherwise its refusal is held for up to 2 s. In the `resends` case of `scripts/surges`, that cut resends from 13.7 million to between 0.7 and 2.3 million, and their cost to about 4% of the core.
+**Conclusion.** The rule of spare room starved some resends, so they now also have [a fixed share](one-queue.md). A node marks each `ASYNC` command that it refuses. When the command returns it gets only spare room, and otherwise its refusal is held for up to 2 s. In the `resends` case of `scripts/surges`, that cut resends from 13.7 million to between 0.7 and 2.3 million, and their cost to about 4% of the core.
 The case passed in only some runs, until resent trades were given [the same chance as reads](surges-and-stalls.md).
 
 **The problem.** Three nodes at 85% of capacity never recovered from a surge of 3 s. The backlog of 350,000 requests came back four times a second. Refusing it took a third of the core, and each resend had the same chance as a new request.

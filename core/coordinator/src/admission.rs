@@ -50,8 +50,9 @@ pub use self::{
 };
 use crate::Tuning;
 
-/// A request of low priority takes every wait for this many times as long, so its share is a 256th.
-const LOW_PRIORITY_FACTOR: f32 = 2.0;
+/// A request of low priority takes every wait for this many times as long, so it has given way
+/// almost wholly before any other request must wait.
+const LOW_PRIORITY_FACTOR: f32 = 2.5;
 /// A shard's share is what it can be sent in a round trip of this many microseconds. One that is further
 /// away gets as many requests a second, and so more at once.
 const NEAR_MICROS: f32 = 30_000.0;

@@ -16,6 +16,9 @@ pub const MAX_BULKY_COPIES: usize = 8;
 pub const FEW_STEPS: u32 = 16;
 /// The size of the cluster changes the first windows by at most this factor.
 pub const MAX_INITIAL_SCALE: f32 = 4.0;
+/// A worker whose queue is overloaded reports this fraction of its pressure, or that one for a backlog.
+pub const FLOOD_DIVISOR: u16 = 2;
+pub const BACKLOG_DIVISOR: u16 = 3;
 /// No request weighs more than this at a gate. It would go alone, and earn the longest pause, anyway.
 pub const MAX_PERMIT_COST: usize = 256 << 20;
 /// The table of IDs has at least this many places for each ID, so that a free one is seldom far off.

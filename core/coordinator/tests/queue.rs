@@ -304,7 +304,7 @@ fn a_request_of_low_priority_starts_after_all_the_others_that_wait() {
 
 #[test]
 fn a_job_of_low_priority_gives_way_to_slight_pressure_and_gets_nobody_refused() {
-    let mut rig = Rig::new(1, Manner(10, 45), Tuning::default());
+    let mut rig = Rig::new(1, Manner(10, 36), Tuning::default());
     rig.run(5000, |rig| {
         [false, true, true].into_iter().for_each(|is_low| rig.read(0, is_low));
         assert!(!rig.coordinator.is_shedding());

@@ -116,7 +116,7 @@ impl Admission {
     }
 
     /// Whether this gate's requests are a backlog that will clear by itself.
-    pub(super) fn is_backlog(&self, id: GateId, now: Instant) -> bool {
+    pub fn is_backlog(&self, id: GateId, now: Instant) -> bool {
         !id.is_written_key()
             && !id.is_low()
             && self.demand.is_backlog(self.queue.detector.overloaded_since(), now)

@@ -11,6 +11,7 @@ use super::Coordinator;
 use crate::{
     Counters, Effect, LinkWait,
     admission::{Class, GateId, GateList, Totals, Who},
+    limits::{BACKLOG_DIVISOR, FLOOD_DIVISOR},
     progress::Progress,
     routes::Routes,
 };
@@ -31,11 +32,20 @@ impl Coordinator {
         self.admission.is_overloaded()
     }
 
-    /// The part of its own worker's pressure that smaller windows could relieve. In a flood, a third of
-    /// each turn goes on reading and refusing requests, however few are admitted. If that counted, the
-    /// turns would hold less work for the same fixed cost.
-    pub fn relievable(&self, pressure: Pressure) -> Pressure {
-        if self.admission.is_flooded() { Pressure(pressure.0 / 2) } else { pressure }
+    /// The part of its own worker's pressure that smaller windows could relieve.
+    ///
+    /// In a flood, a third of each turn goes on reading and refusing requests, however few are admitted.
+    /// If that counted, the turns would hold less work for the same fixed cost. A backlog is cleared
+    /// soonest in turns that are longer still.
+    #[inline]
+    pub fn relievable(&self, pressure: Pressure, now: Instant) -> Pressure {
+        match self.admission.is_flooded() {
+            true if self.admission.is_backlog(GateId::Worker, now) => {
+                Pressure(pressure.0 / BACKLOG_DIVISOR)
+            }
+            true => Pressure(pressure.0 / FLOOD_DIVISOR),
+            false => pressure,
+        }
     }
 
     /// Whether requests wait for the worker's permit, and the links are to blame.

@@ -127,7 +127,7 @@ impl Worker {
     ) -> Option<NodeMetrics> {
         let WorkerContext { metrics_sampler, router, coordinator_host, tuning, .. } = &mut self.ctx;
         router.pressure =
-            coordinator_host.coordinator.relievable(self.pressure_meter.pressure(now));
+            coordinator_host.coordinator.relievable(self.pressure_meter.pressure(now), now);
         let cpu_time = || {
             let used = cpu_time();
             self.pressure_meter.note_cpu_time(used);

@@ -52,7 +52,7 @@ fn a_job_of_low_priority_that_runs_flat_out_hardly_delays_the_players_and_gets_t
     let story =
         format!("of {capacity:.0}/s the job gets {job:.0}, and {calm:.1?} become {beside_job:.1?}");
     println!("{story}");
-    assert!(beside_job <= 2 * calm && job >= 0.4 * capacity / 4.0, "{story}");
+    assert!(beside_job <= 2 * calm && job >= 0.4 * capacity / 2.0, "{story}");
     overload.finish_and_check();
 }
 
