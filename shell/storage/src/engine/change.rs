@@ -35,10 +35,12 @@ impl Engine {
         let (stage, room) = (self.stages.of(group), self.stages.room_for_unsorted(group));
         let is_small = bodies.iter().map(Bytes::len).sum::<usize>() < room;
         let is_plain = |change| !matches!(change, Err(_) | Ok(Change::DeleteAll { .. }));
+        // A body may be a small part of a large buffer, which it would keep alive. Copying it first
+        // also brings it into the processor's cache, far sooner than decoding it would.
+        let copy = if is_small { bodies.concat() } else { Vec::new() };
         // mutant: unsorted_are_plain
         if is_small && bodies.iter().all(|body| Changes::decode(body).all(is_plain)) {
-            // A body may be a small part of a large buffer, which it would keep alive.
-            self.stages.add_unsorted(group, bodies.concat().into(), applied, room);
+            self.stages.add_unsorted(group, copy.into(), applied, room);
         } else {
             match Net::of(bodies) {
                 Err(malformed) => return Ok(Err(malformed)),

@@ -4,11 +4,11 @@ use std::{iter::Peekable, sync::Arc};
 
 use rocksdb::DBRawIterator;
 use smallvec::SmallVec;
-use tallyport_model::GroupId;
+use tallyport_model::{GroupId, rows::packed};
 
 use super::{
     keys::{self, ROW_HEADER},
-    leaves::FieldRows,
+    leaves::{self, FieldRows},
     run::{Outcomes, Run},
     sealed::PackedRows,
 };
@@ -127,6 +127,41 @@ impl<'a> Cursor<'a> {
         let after = keys::after_rows(self.group, prefix);
         let name = after.strip_prefix(&*keys::row(self.group, &[]));
         Ok(name.map(|name| self.seek(name)).transpose()?.is_some())
+    }
+
+    /// All rows whose names extend the span's prefix, [packed], unless they have more than about `most` bytes.
+    pub fn fields(&mut self, most: usize) -> Result<Option<Vec<u8>>, DiskError> {
+        let (stem, mut fields) = (self.span.prefix, Vec::new());
+        self.seek(&[stem, &[0]].concat())?;
+        if let [loose, Stored::Fields(leaves)] = &mut self.stored[..]
+            // mutant: loose_among_leaves
+            && loose.name(self.span)?.is_none()
+            && leaves::head_of_stem(stem).is_some()
+        {
+            let mut stored = Vec::new();
+            if !leaves.take_all(&mut stored, most)? {
+                return Ok(None);
+            }
+            let staged = self
+                .staged
+                .by_ref()
+                .map_while(|it| Some((it.name.strip_prefix(stem)?, it.value())));
+            let mut bytes = stored.len();
+            let staged = staged.take_while(|(suffix, value)| {
+                bytes += suffix.len() + value.map_or(0, <[u8]>::len);
+                bytes <= most
+            });
+            fields.reserve(stored.len() + stored.len() / 8);
+            packed::apply(&stored, staged, &mut fields)?;
+            return Ok((bytes <= most).then_some(fields));
+        }
+        while let Some((name, value)) = self.next()? {
+            if fields.len() > most {
+                return Ok(None);
+            }
+            packed::put((&name[stem.len()..], Some(value)), &mut fields);
+        }
+        Ok(Some(fields))
     }
 
     pub fn next(&mut self) -> Result<Option<NameAndValue<'_>>, DiskError> {

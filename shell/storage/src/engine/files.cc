@@ -9,8 +9,11 @@
 
 #include <cerrno>
 #include <cstring>
+#include <utility>
 
+#include "db/blob/blob_contents.h"
 #include "env/io_posix.h"
+#include "rocksdb/advanced_cache.h"
 #include "rocksdb/file_system.h"
 #include "rocksdb/options.h"
 
@@ -44,6 +47,7 @@ struct File : FSWritableFileOwnerWrapper {
 };
 
 thread_local bool must_not_wait = false;
+thread_local bool has_met_blob = false;
 
 // A longer read would take too much of a worker's turn.
 constexpr size_t MOST_BYTES_AT_ONCE = 64 << 10;
@@ -114,20 +118,41 @@ struct Files : FileSystemWrapper {
     return status;
   }
 
-  IOStatus GetFileSize(const std::string& name, const IOOptions& io, uint64_t* size,
-                       IODebugContext* debug) override {
-    return must_not_wait ? would_wait() : target()->GetFileSize(name, io, size, debug);
-  }
-
   IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& io,
                       IODebugContext* debug) override {
     return translate(target()->RenameFile(from, to, io, debug));
   }
 };
 
+// RocksDB opens a blob file at its first read, under a lock that another thread may hold while it waits for
+// the device. So a thread that must not wait is given an empty value for any that is not cached, and is
+// told afterwards that its answer is void.
+struct BlobCache : CacheWrapper {
+  using CacheWrapper::CacheWrapper;
+
+  const char* Name() const override { return "TallyportBlobs"; }
+
+  Handle* Lookup(const Slice& key, const CacheItemHelper* helper, CreateContext* context,
+                 Priority priority, Statistics* statistics) override {
+    Handle* found = target_->Lookup(key, helper, context, priority, statistics);
+    if (found || !must_not_wait) return found;
+    static BlobContents empty(CacheAllocationPtr(), 0);
+    has_met_blob = true;
+    return target_->CreateStandalone(key, &empty, &kNoopCacheItemHelper, 0, true);
+  }
+};
+
 }  // namespace
 
-extern "C" void tallyport_forbid_waiting(bool is_forbidden) { must_not_wait = is_forbidden; }
+// Returns whether the thread's reads since the last call are void.
+extern "C" bool tallyport_forbid_waiting(bool is_forbidden) {
+  must_not_wait = is_forbidden;
+  return std::exchange(has_met_blob, false);
+}
+
+extern "C" void tallyport_guard_blobs(Options* options) {
+  options->blob_cache = std::make_shared<BlobCache>(options->blob_cache);
+}
 
 // The options of RocksDB's C interface hold nothing but these.
 extern "C" void tallyport_use_own_files(Options* options) {

@@ -130,6 +130,19 @@ impl<'a> FieldRows<'a> {
         self.value.take().map_or(Ok(()), |value| self.go_on(value.end, &[]))
     }
 
+    /// Appends all of one collection's fields, at the first of which it is, unless they would pass `most` bytes.
+    pub fn take_all(&mut self, fields: &mut Vec<u8>, most: usize) -> Result<bool, DiskError> {
+        self.value = None;
+        while let Some(leaf) = self.leaves.value() {
+            if fields.len() + leaf.len() > most {
+                return Ok(false);
+            }
+            fields.extend_from_slice(leaf);
+            self.leaves.next();
+        }
+        Ok(self.leaves.status().map(|()| true)?)
+    }
+
     pub fn name(&self) -> Option<&[u8]> {
         self.value.as_ref().map(|_| &self.name[..])
     }

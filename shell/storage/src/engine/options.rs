@@ -16,6 +16,7 @@ use rocksdb::{
 use super::{
     keys::{Family, stem},
     leaves::{self, tidy::Untidy},
+    page_cache,
 };
 use crate::{Config, config::MIB};
 
@@ -160,6 +161,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache, untidy: &Arc<Untid
         options.set_min_blob_size(least_blob_bytes(family));
         options.set_blob_file_size(blob_file_size(config));
         options.set_blob_cache(cache);
+        page_cache::guard_blobs(&mut options);
         // Only `reclaim` collects blob files. Otherwise every compaction would move the oldest values.
         options.set_enable_blob_gc(false);
     }

@@ -114,7 +114,7 @@ impl Engine {
             Query::Row(name) if Prefix::of(name) == Some(Prefix::Data) => {
                 let source = Source::Live(stage.runs_at_once()?);
                 let options = ReadOptions::default;
-                without_waiting(|| self.row(group, name, source, &self.with_files, options)).ok()
+                without_waiting(|| self.row(group, name, source, &self.with_files, options))
             }
             // These may be compressed, so a worker reads only what RocksDB has cached.
             Query::Row(name) => {
@@ -124,31 +124,36 @@ impl Engine {
             }
             Query::Range(_) => None,
             Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
-            Query::Prefix(prefix) => self.try_scan(group, prefix),
+            Query::Prefix(prefix) => self.try_scan(group, prefix, |rows| {
+                let mut row_buffer = RowBuffer::new(INLINE_BYTES);
+                row_buffer.reap(rows, prefix).ok()?.then_some(row_buffer.rows)
+            }),
             Query::Fields(stem) => {
-                match without_waiting(|| self.whole_leaf(group, stem, true)).ok()? {
-                    None => self.try_scan(group, stem).map(|rows| packed::answer_from(stem, &rows)),
-                    rows => rows,
-                }
+                let scan =
+                    |rows: &mut Cursor| Some(packed::answer(&rows.fields(INLINE_BYTES).ok()??));
+                let whole = without_waiting(|| self.whole_leaf(group, stem, true))?;
+                whole.or_else(|| self.try_scan(group, stem, scan))
             }
         }
     }
 
-    fn try_scan(&self, group: GroupId, prefix: &[u8]) -> Option<Vec<Row>> {
-        let stage = self.stages.of(group);
+    fn try_scan(
+        &self,
+        group: GroupId,
+        prefix: &[u8],
+        scan: impl FnOnce(&mut Cursor) -> Option<Vec<Row>>,
+    ) -> Option<Vec<Row>> {
         self.scan_miss_estimator.attempt(|| {
             let options = || {
                 let mut options = for_whole_prefix(prefix, reading(ReadTier::BlockCache));
                 options.set_max_skippable_internal_keys(INLINE_SKIPS);
                 options
             };
-            let (source, families) = (Source::Live(stage.runs_at_once()?), Family::under(prefix));
-            let mut row_buffer = RowBuffer::new(INLINE_BYTES);
-            let whole = self.walk(group, Span::under(prefix), families, source, options, |rows| {
+            let source = Source::Live(self.stages.of(group).runs_at_once()?);
+            self.walk(group, Span::under(prefix), Family::under(prefix), source, options, |rows| {
                 rows.timeout = INLINE_SKIPS;
-                row_buffer.reap(rows, prefix)
-            });
-            whole.ok()?.then_some(row_buffer.rows)
+                scan(rows)
+            })
         })
     }
 
@@ -221,8 +226,11 @@ impl Engine {
                 self.row(group, name, source, &first, ReadOptions::default)
             }
             Query::Fields(stem) => {
-                let rows = self.answer(group, &Query::Prefix(stem.clone()), source)?;
-                Ok(packed::answer_from(stem, &rows))
+                let options = || for_whole_prefix(stem, ReadOptions::default());
+                let (span, families) = (Span::under(stem), Family::under(stem));
+                let fields =
+                    self.walk(group, span, families, source, options, |it| it.fields(usize::MAX));
+                Ok(packed::answer(&fields?.expect("it may have any size")))
             }
             Query::Range(range) => {
                 let options = || {

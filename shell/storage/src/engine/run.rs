@@ -159,7 +159,7 @@ impl<'a> Folded<'a> {
 
     #[inline]
     fn add(&mut self, outcome: Outcome<'a>) {
-        let (hash, mask) = (ProcessSeed.hash_one(outcome.name), self.recent.len() - 1);
+        let (hash, mask) = (rough_hash(outcome.head, outcome.name), self.recent.len() - 1);
         let (recent, tag) = (&mut self.recent[hash as usize & mask], (hash >> 32) as u32);
         match self.outcomes.get_mut(recent.1 as usize) {
             Some(last) if recent.0 == tag && last.name == outcome.name => {
@@ -372,6 +372,18 @@ fn among(runs: &[Arc<Run>], bits: u64) -> impl DoubleEndedIterator<Item = &Arc<R
 fn head(name: &[u8]) -> u64 {
     let padded = || std::array::from_fn(|index| name.get(index).copied().unwrap_or(0));
     u64::from_be_bytes(name.first_chunk().copied().unwrap_or_else(padded))
+}
+
+/// Tells most names apart by three of their words. Names that collide are only folded later.
+#[inline]
+fn rough_hash(first: u64, name: &[u8]) -> u64 {
+    let word = |at: usize| name.get(at..).and_then(<[u8]>::first_chunk).copied();
+    let word = |at| word(at).map_or(0, u64::from_le_bytes);
+    let rest =
+        word(size_of::<u64>()) ^ word(name.len().saturating_sub(size_of::<u64>())).rotate_left(29);
+    let mixed =
+        u128::from(first ^ 0x9e37_79b9_7f4a_7c15) * u128::from(rest ^ 0xd1b5_4a32_d192_ed03);
+    (mixed >> 64) as u64 ^ mixed as u64
 }
 
 /// A name's [`Prefix`], or the last of those if it has none.

@@ -235,12 +235,33 @@ fn a_worker_reads_keys_from_the_page_cache_and_leaves_the_device_to_the_readers(
     for query in queries(0) {
         assert_eq!(harness.disk.try_load(GroupId(1), &query).map(|rows| rows.len()), Some(1));
     }
-    for table in files(dir.path(), "sst") {
+    empty_page_cache(dir.path());
+    assert_eq!(queries(1000).map(|it| harness.disk.try_load(GroupId(1), &it)), [None, None, None]);
+    assert_eq!(queries(1000).map(|query| harness.load(1, query).len()), [1, 1, 1]);
+}
+
+#[test]
+fn a_worker_leaves_a_large_value_to_the_readers_until_it_is_cached() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![]);
+    let names = [head(1), [head(2), vec![0]].concat(), [head(3), vec![0, 7]].concat()];
+    harness.checkpoint(1, 1, vec![body(names.iter().map(|name| put(name, &[7; 20_000])))]);
+    drop(harness);
+    let mut harness = Harness::open(dir.path());
+    for name in &names {
+        let (query, rows) = (Query::Row(Blob::new(name)), vec![row(name, &[7; 20_000])]);
+        assert_eq!(harness.disk.try_load(GroupId(1), &query), None);
+        assert!(harness.load(1, query.clone()) == rows);
+        assert!(harness.disk.try_load(GroupId(1), &query) == Some(rows));
+    }
+}
+
+fn empty_page_cache(dir: &std::path::Path) {
+    for table in files(dir, "sst") {
         let table = std::fs::File::open(table).unwrap();
         rustix::fs::fadvise(table, 0, None, rustix::fs::Advice::DontNeed).unwrap();
     }
-    assert_eq!(queries(1000).map(|it| harness.disk.try_load(GroupId(1), &it)), [None, None, None]);
-    assert_eq!(queries(1000).map(|query| harness.load(1, query).len()), [1, 1, 1]);
 }
 
 #[test]
@@ -256,6 +277,7 @@ fn reading_one_head_brings_its_neighbours_into_the_cache_however_large_their_has
     let mut harness = Harness::open(dir.path());
     let query = |key| Query::Row(Blob::new(&head(key)));
     harness.load(1, query(0));
+    empty_page_cache(dir.path());
     assert!((1..30).all(|key| harness.disk.try_load(GroupId(1), &query(key)).is_some()));
 }
 
