@@ -5,7 +5,9 @@
 //! tree, so that changing a field costs the same however many there are. The tree is in the order of
 //! the engine's rows, and knows which ranges of them it holds in full, so a scan or a random draw
 //! loads only the range that it needs. The buffer holds no places, so ordered rows are always a tree.
+//! A tree that has all of a few thousand short fields keeps most of them in a [`Base`].
 
+mod base;
 mod packed;
 
 use std::{
@@ -20,6 +22,7 @@ use tallyport_model::{
     step::{self, MAX_SORTED_FIELDS, Pairs},
 };
 
+use self::base::Base;
 pub use self::packed::{Name, Packed};
 use crate::{cost::MAX_OUTPUT_BYTES, ids::BatchId, row_keys::FieldKey};
 
@@ -32,6 +35,9 @@ pub const FIELD_OVERHEAD: usize = 144;
 pub const LARGE_BYTES: Threshold = Threshold::new(256 << 10, 100);
 /// A tree with no more fields than this, and no more bytes than that, is not worth thinning.
 const WORTH_SHEDDING: Threshold = Threshold::new(1024, 3);
+/// A tree's changes go into its base once there are more than so many, and than this fraction of those there.
+const LEAST_FOLDED: Threshold = Threshold::new(64, 2);
+const FOLDED_DIVISOR: usize = 8;
 /// To free so many fields takes a few milliseconds.
 const FREED_AT_ONCE: Threshold = Threshold::new(1 << 16, 50);
 
@@ -49,6 +55,8 @@ pub enum Fields {
 
 #[derive(Default)]
 pub struct Tree {
+    /// Only a complete tree has one. The next two hide whatever it has under their keys.
+    base: Base,
     fields: BTreeMap<FieldKey, Field>,
     /// The fields that were deleted, or looked for in vain, each with the batch that says so. Clients
     /// can make any number, so they are kept where no scan passes over them.
@@ -58,13 +66,13 @@ pub struct Tree {
     /// Until then, the ranges within which that is so, each from its start to before its end. No
     /// two touch.
     ranges: BTreeMap<FieldKey, FieldKey>,
-    /// A complete tree keeps no entry for a field that it deletes, unless it is about to be shed.
+    /// A complete tree needs no entry for every change, unless it is about to be shed.
     keeps_deletions: bool,
-    /// No deletion that has no entry is in a later batch than this.
+    /// No change that has no entry is in a later batch than this.
     forgot_in: BatchId,
     /// Where the next shedding begins.
     shed_from: Option<FieldKey>,
-    /// In the names and values alone.
+    /// In the entries' names and values alone.
     bytes: usize,
     /// All the fields as they were last returned, until one changes. Readers of a very large hash
     /// tend to wait for it together, and would otherwise each go through it in the same turn.
@@ -133,7 +141,8 @@ impl Fields {
         };
         match tree.fields.get(field) {
             Some(found) => Some(Some(found.value.clone())),
-            None => (tree.complete || tree.knows_to_lack(field)).then_some(None),
+            None if tree.complete => Some(tree.get_from_base(field).map(Blob::new)),
+            None => tree.knows_to_lack(field).then_some(None),
         }
     }
 
@@ -162,6 +171,10 @@ impl Fields {
             Fields::Packed(packed) => packed.pairs().to_pairs(),
             Fields::Tree(tree) if tree.keeps_packed() => {
                 tree.packed.get_or_init(|| pack(self.entries_from(0))).clone()
+            }
+            Fields::Tree(tree) if tree.base.len() > MAX_SORTED_FIELDS + tree.absent.len() => {
+                let room = tree.bytes + 4 * tree.fields.len();
+                tree.base.changed_pairs(tree.changes_from(&FieldKey::at(0)), room)
             }
             Fields::Tree(tree) if tree.complete => pack(self.entries_from(0)),
             _ => panic!("a hash is loaded before all of it is read"),
@@ -202,6 +215,9 @@ impl Fields {
                 entries.sort_unstable();
                 Box::new(entries.into_iter())
             }
+            Fields::Tree(tree) if !tree.base.is_empty() => {
+                Box::new(tree.base.changed_from(&from, tree.changes_from(&from)))
+            }
             Fields::Tree(tree) => {
                 let known = tree.fields.range(from.clone()..self.known_from_until(from));
                 Box::new(known.map(|(key, field)| (key.place, &*key.name, &*field.value)))
@@ -216,7 +232,7 @@ impl Fields {
             Fields::Packed(packed) => packed.heap_bytes(),
             Fields::Tree(tree) => {
                 let copies = if tree.keeps_packed() { 2 } else { 1 };
-                copies * tree.bytes + FIELD_OVERHEAD * tree.entries()
+                copies * tree.bytes + FIELD_OVERHEAD * tree.entries() + tree.base.heap_bytes()
             }
         }
     }
@@ -289,6 +305,7 @@ impl Fields {
         }
         if let Fields::Tree(tree) = self {
             tree.set(key.clone(), value.cloned(), written_in);
+            tree.fold_if_due();
         }
     }
 
@@ -338,6 +355,17 @@ impl Fields {
             *self = Fields::Packed(Packed::of_sorted(&fields));
             return Ok(());
         }
+        if Base::suits(fields.len(), bytes) {
+            let entries =
+                fields[..loaded].iter().map(|(it, value)| (it.place.into(), it.bytes, *value));
+            let base = Base::of(entries, loaded, bytes);
+            match self {
+                Fields::Tree(tree) => tree.base = base,
+                _ => *self = Fields::Tree(Box::new(Tree { base, ..Tree::default() })),
+            }
+            self.mark_complete();
+            return Ok(());
+        }
         let owned = |(name, value): &(Name, &[u8])| {
             (FieldKey::new(name.place, name.bytes.into()), Blob::new(value))
         };
@@ -361,13 +389,22 @@ impl Fields {
         match self {
             Fields::Unknown => *self = Fields::none(),
             Fields::Packed(_) => {}
+            Fields::Tree(tree)
+                if tree.complete
+                    && tree.base.len() > MAX_PACKED_FIELDS.get() + tree.absent.len() => {}
             Fields::Tree(tree) => {
+                // mutant: base_loses_deleted
+                if tree.complete && !tree.base.is_empty() {
+                    tree.fold();
+                }
                 (tree.complete, tree.keeps_deletions) = (true, false);
                 tree.ranges.clear();
                 let newest = tree.forget_absent();
                 tree.forgot_in = tree.forgot_in.max(newest);
-                if is_small(tree.fields.len(), tree.bytes)
-                    && tree.fields.keys().all(FieldKey::is_hashed)
+                tree.fold_if_due();
+                let is_hashed = |(place, name, _): Entry| place == u64::from(step::place(name));
+                if is_small(tree.fields.len() + tree.base.len(), tree.bytes + tree.base.bytes())
+                    && self.entries_from(0).all(is_hashed)
                 {
                     *self = Fields::Packed(Packed::of(self.all().view()));
                 }
@@ -389,15 +426,18 @@ impl Fields {
     /// goes on where the last ended, so a hash that nearly fits stays nearly all in memory.
     pub fn shed(&mut self, stored: BatchId, wanted: usize) {
         let Fields::Tree(tree) = self else { return };
-        if tree.entries() <= WORTH_SHEDDING.get() && tree.bytes <= LARGE_BYTES.get() {
+        if tree.entries() + tree.base.len() <= WORTH_SHEDDING.get()
+            && tree.bytes + tree.base.bytes() <= LARGE_BYTES.get()
+        {
             return;
         }
-        // The engine may still have fields whose deletion was forgotten. If no more are forgotten,
+        // The engine may still lack changes that have no entry. If all have one from now on,
         // it will have caught up by a later call.
         tree.keeps_deletions = true;
         // mutant: shed_stored
         if tree.forgot_in <= stored {
             (tree.complete, tree.packed) = (false, OnceCell::new());
+            let wanted = wanted.saturating_sub(std::mem::take(&mut tree.base).heap_bytes());
             // mutant: shed_ranges
             tree.ranges.clear();
             // mutant: shed_stored/2
@@ -412,12 +452,55 @@ impl Tree {
     }
 
     fn keeps_packed(&self) -> bool {
-        self.complete && self.entries() > MAX_SORTED_FIELDS && self.bytes <= MAX_OUTPUT_BYTES
+        self.complete
+            && self.base.is_empty()
+            && self.entries() > MAX_SORTED_FIELDS
+            && self.bytes <= MAX_OUTPUT_BYTES
     }
 
     #[inline(never)]
     fn get(&self, key: &FieldKey) -> Option<&[u8]> {
-        Some(&self.fields.get(key)?.value)
+        self.fields.get(key).map(|field| &*field.value).or_else(|| self.get_from_base(key))
+    }
+
+    /// For a key that is not among the tree's own fields.
+    fn get_from_base(&self, key: &FieldKey) -> Option<&[u8]> {
+        self.base.get(key).filter(|_| !self.absent.contains_key(key))
+    }
+
+    /// What the tree does to its base from this key on, in order.
+    fn changes_from(&self, from: &FieldKey) -> impl Iterator<Item = base::Change<'_>> + use<'_> {
+        let mut fields = self.fields.range(from..).peekable();
+        let mut absent = self.absent.range(from..).map(|(key, _)| key).peekable();
+        std::iter::from_fn(move || {
+            match absent.next_if(|&key| fields.peek().is_none_or(|next| key < next.0)) {
+                Some(key) => Some((key, None)),
+                None => fields.next().map(|(key, field)| (key, Some(&*field.value))),
+            }
+        })
+    }
+
+    fn fold_if_due(&mut self) {
+        if self.entries() > LEAST_FOLDED.get().max(self.base.len() / FOLDED_DIVISOR)
+            && self.complete
+            && !self.keeps_deletions
+            && Base::suits(self.fields.len() + self.base.len(), self.bytes + self.base.bytes())
+        {
+            self.fold();
+        }
+    }
+
+    /// Puts all of a complete tree's changes into its base.
+    fn fold(&mut self) {
+        let start = FieldKey::at(0);
+        let entries = self.base.changed_from(&start, self.changes_from(&start));
+        let (fields, bytes) = (self.base.len() + self.fields.len(), self.base.bytes() + self.bytes);
+        self.base = Base::of(entries, fields, bytes);
+        let written = std::mem::take(&mut self.fields).into_values().map(|it| it.written_in);
+        let deleted = self.forget_absent();
+        // mutant: fold_is_unstored
+        self.forgot_in = written.fold(self.forgot_in.max(deleted), BatchId::max);
+        (self.bytes, self.packed) = (0, OnceCell::new());
     }
 
     #[inline(never)]
@@ -460,7 +543,8 @@ impl Tree {
             self.fields.insert(key, Field { value, written_in })
         } else {
             let old = self.fields.remove(&key);
-            if self.complete && !self.keeps_deletions {
+            // mutant: deletion_hides_base
+            if self.complete && !self.keeps_deletions && self.base.get(&key).is_none() {
                 self.forgot_in = written_in;
             } else {
                 self.bytes += name_bytes;
@@ -531,6 +615,61 @@ fn is_small(fields: usize, bytes: usize) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The engine lags by some batches, and the fields are shed and loaded again at any time.
+    #[test]
+    fn a_large_hash_follows_a_map_as_it_is_changed_shed_and_loaded() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut fields, mut states) = (Fields::none(), vec![BTreeMap::<FieldKey, Blob>::new()]);
+        let (mut stored, mut based) = (0, 0);
+        for batch in 1..400 {
+            let mut model = states[states.len() - 1].clone();
+            // It grows beyond what is sorted, is emptied, and grows again.
+            let is_shrinking = (200..260).contains(&batch);
+            let doomed = Vec::from_iter(model.keys().take(250).cloned());
+            for nth in 0..random.usize(..if is_shrinking { 500 } else { 150 }) {
+                let key = doomed.get(nth).filter(|_| is_shrinking).cloned();
+                let key = key.unwrap_or_else(|| FieldKey::of(random.i64(0..7000).into()));
+                let value = (!is_shrinking && random.u8(..8) > 0).then(|| random.i64(..).into());
+                fields.set(&key, value.as_ref(), BatchId(batch));
+                model.remove(&key);
+                model.extend(value.map(|value| (key, value)));
+            }
+            stored = stored.max(batch.saturating_sub(random.u64(..9)));
+            states.push(model.clone());
+            match random.u8(..12) {
+                0..3 => fields.shed(BatchId(stored), random.usize(..400_000)),
+                3..6 => {
+                    let mut packed = Vec::new();
+                    for (key, value) in &states[stored as usize] {
+                        let suffix = [&key.place_bytes()[..], &key.name].concat();
+                        rows::packed::put((&suffix, Some(value)), &mut packed);
+                    }
+                    fields.load_all(&packed).unwrap();
+                }
+                6 if fields.is_complete() => fields.mark_complete(),
+                _ => {}
+            }
+            for key in (0..100).map(|_| FieldKey::of(random.i64(0..7000).into())) {
+                let known = fields.known_row(&key);
+                assert!(known.is_none_or(|value| value.as_ref() == model.get(&key)));
+                assert!(
+                    !fields.knows_row(&key) || fields.row(&key) == model.get(&key).map(|it| &**it)
+                );
+            }
+            if fields.is_complete() {
+                let entries = |from: u64| {
+                    let rest = model.range(FieldKey::at(from)..);
+                    rest.map(|(key, value)| (key.place, &*key.name, &**value))
+                };
+                let from = random.u32(..).into();
+                assert!(fields.entries_from(from).eq(entries(from)));
+                assert!(fields.all() == pack(entries(0)));
+            }
+            based += usize::from(matches!(&fields, Fields::Tree(it) if it.base.len() > 4200));
+        }
+        assert!(based > 10, "{based}");
+    }
 
     #[test]
     fn a_scan_does_not_pass_over_the_fields_that_are_known_to_be_absent() {

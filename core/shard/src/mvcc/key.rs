@@ -28,7 +28,7 @@ pub enum Part {
     /// A string that is too long for its head.
     LongString,
     Field(FieldKey),
-    /// Only of a collection that is not large.
+    /// Only of a collection that is not large, or fits in one page.
     AllFields,
     /// Up to so many fields, in the order of their rows.
     Page {

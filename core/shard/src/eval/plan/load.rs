@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
     HashSet, Threshold,
+    rows::Range,
     step::{MAX_VALUE_BYTES, MAX_WRITE_REPLY_BYTES, Op, Step},
 };
 
@@ -34,7 +35,7 @@ use crate::{
         key::{Key, Part},
     },
     outbox::Outbox,
-    row_keys::FieldKey,
+    row_keys::{self, FieldKey},
     wait::Wait,
 };
 
@@ -573,10 +574,19 @@ pub(super) fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) 
     (!key.has(&part)).then_some(part)
 }
 
+/// A large collection is loaded in one piece too, if its rows would have no more bytes than a page.
+const MAX_WHOLE_LOAD_BYTES: Threshold = Threshold::new(Range::MAX_BYTES, 0);
+/// So many packed fields take a worker less time than a page of rows does.
+const MAX_WHOLE_LOAD_FIELDS: usize = 16_384;
+
 #[inline]
 fn rest_of_hash(id: KeyId, cache: &Cache) -> Part {
-    match cache.is_huge(id) {
-        true => Part::page(cache[id].fields.known_until(0), usize::MAX),
+    let key = &cache[id];
+    let as_rows = key.value.bytes() + key.value.fields() * row_keys::row_overhead(&key.name);
+    let is_short =
+        as_rows <= MAX_WHOLE_LOAD_BYTES.get() && key.value.fields() <= MAX_WHOLE_LOAD_FIELDS;
+    match cache.is_huge(id) && !is_short {
+        true => Part::page(key.fields.known_until(0), usize::MAX),
         false => Part::AllFields,
     }
 }

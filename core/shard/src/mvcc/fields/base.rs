@@ -1,0 +1,139 @@
+//! Many short fields in one buffer that never changes. A [tree](super::Tree) of changes lies over it.
+//!
+//! It takes a quarter of a tree's room, is made and freed in one step, and is already in the form in
+//! which it is sent. See journal/decisions/leaves.md.
+
+use std::iter::Peekable;
+
+use tallyport_model::{
+    codec,
+    step::{Pairs, PairsRef},
+};
+
+use super::Entry;
+use crate::row_keys::FieldKey;
+
+/// A field that is set or removed.
+pub type Change<'a> = (&'a FieldKey, Option<&'a [u8]>);
+
+#[derive(Default)]
+pub struct Base {
+    /// Each name and value, in the order of their rows.
+    pairs: Vec<u8>,
+    /// Each field's place, and where its pair starts.
+    index: Vec<(u32, u32)>,
+}
+
+impl Base {
+    /// It is made anew for every few changes, which takes about a millisecond at this size.
+    pub const MOST_BYTES: usize = 1 << 20;
+    /// Longer fields gain little from it, and are better shared than copied.
+    const MOST_AVERAGE_BYTES: usize = 256;
+
+    /// Whether so many fields, with so many bytes in their names and values, may be in one.
+    pub fn suits(fields: usize, bytes: usize) -> bool {
+        bytes <= Base::MOST_BYTES.min(Base::MOST_AVERAGE_BYTES * fields)
+    }
+
+    /// The fields must be in order. There are at most so many, with about so many bytes.
+    pub fn of<'a>(entries: impl Iterator<Item = Entry<'a>>, fields: usize, bytes: usize) -> Base {
+        let (mut pairs, mut index) =
+            (Vec::with_capacity(bytes + 2 * fields), Vec::with_capacity(fields));
+        for (place, name, value) in entries {
+            index.push((place as u32, pairs.len() as u32));
+            codec::put_bytes(name, &mut pairs);
+            codec::put_bytes(value, &mut pairs);
+        }
+        pairs.shrink_to_fit();
+        index.shrink_to_fit();
+        Base { pairs, index }
+    }
+
+    pub fn len(&self) -> usize {
+        self.index.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.index.is_empty()
+    }
+
+    /// About the bytes in its names and values.
+    pub fn bytes(&self) -> usize {
+        self.pairs.len() - 2 * self.len()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.pairs.len() + size_of_val(&*self.index)
+    }
+
+    pub fn get(&self, key: &FieldKey) -> Option<&[u8]> {
+        self.find(key).ok().map(|nth| self.entry(self.index[nth]).2)
+    }
+
+    /// The fields from this one on, after some changes that are in order and begin there too.
+    pub fn changed_from<'a, I: Iterator<Item = Change<'a>>>(
+        &'a self,
+        from: &FieldKey,
+        changes: I,
+    ) -> impl Iterator<Item = Entry<'a>> + use<'a, I> {
+        let (Ok(first) | Err(first)) = self.find(from);
+        let mut own = self.index[first..].iter().map(|&it| self.entry(it)).peekable();
+        let mut changes = changes.peekable();
+        std::iter::from_fn(move || next_changed(&mut own, &mut changes))
+    }
+
+    /// All fields after some changes, both in the order of their rows.
+    pub fn changed_pairs<'a>(
+        &self,
+        changes: impl Iterator<Item = Change<'a>>,
+        room: usize,
+    ) -> Pairs {
+        let start = |nth: usize| self.index.get(nth).map_or(self.pairs.len(), |it| it.1 as usize);
+        let mut packed = Vec::with_capacity(self.pairs.len() + room);
+        let (mut count, mut copied) = (self.len(), 0);
+        for (key, value) in changes {
+            let found = self.find(key);
+            let (Ok(nth) | Err(nth)) = found;
+            packed.extend_from_slice(&self.pairs[start(copied)..start(nth)]);
+            copied = nth + usize::from(found.is_ok());
+            count = count + usize::from(value.is_some()) - usize::from(found.is_ok());
+            if let Some(value) = value {
+                codec::put_bytes(&key.name, &mut packed);
+                codec::put_bytes(value, &mut packed);
+            }
+        }
+        packed.extend_from_slice(&self.pairs[start(copied)..]);
+        PairsRef { count, packed: &packed }.to_pairs()
+    }
+
+    fn find(&self, key: &FieldKey) -> Result<usize, usize> {
+        self.index.binary_search_by(|&field| {
+            u64::from(field.0).cmp(&key.place).then_with(|| self.entry(field).1.cmp(&key.name))
+        })
+    }
+
+    #[inline]
+    fn entry(&self, (place, start): (u32, u32)) -> Entry<'_> {
+        let mut pair = &self.pairs[start as usize..];
+        let mut take = || codec::take_bytes(&mut pair).expect("it was packed here");
+        (place.into(), take(), take())
+    }
+}
+
+#[inline]
+fn next_changed<'a>(
+    own: &mut Peekable<impl Iterator<Item = Entry<'a>>>,
+    changes: &mut Peekable<impl Iterator<Item = Change<'a>>>,
+) -> Option<Entry<'a>> {
+    loop {
+        let next = own.peek().map(|&(place, name, _)| (place, name));
+        let is_due = |(key, _): &Change| next.is_none_or(|next| (key.place, &*key.name) <= next);
+        let Some((key, value)) = changes.next_if(is_due) else { return own.next() };
+        if next == Some((key.place, &key.name)) {
+            own.next();
+        }
+        if let Some(value) = value {
+            return Some((key.place, &key.name, value));
+        }
+    }
+}
