@@ -45,6 +45,7 @@ pub mod quarantine;
 mod queue;
 mod read_probe;
 mod reader;
+mod row_files;
 mod salvage;
 pub mod set_aside;
 mod space;
@@ -78,6 +79,7 @@ pub use crate::{
     evidence::default_run_dir,
     fresh_marker::discard_if_unused,
     read_probe::ReadProbe,
+    row_files::Export,
     salvage::{Salvaged, salvage},
 };
 use crate::{
@@ -364,6 +366,10 @@ impl Disk {
                 Job::Drop
             }
         };
+        self.give_engine(requester, job);
+    }
+
+    fn give_engine(&self, requester: Requester, job: engine::Job) {
         let writer = usize::from(requester.group.0) % self.engine_jobs.len();
         send(&self.engine_jobs[writer], (requester, job));
     }

@@ -1,13 +1,14 @@
 //! Golden bytes for what this crate encodes by hand.
 
 use tallyport_golden::check_bytes;
-use tallyport_model::GroupId;
+use tallyport_model::{GroupId, rows::packed};
 
 use crate::{
     engine::{
         keys::{self, Family},
-        sealed,
+        leaves, sealed,
     },
+    row_files,
     watermarks::Watermarks,
 };
 
@@ -38,6 +39,28 @@ fn a_chunk_and_its_mark_match_their_golden_bytes() {
         "storage::engine::sealed",
         marks.into_iter().chain([("a chunk", chunk), ("a mask", mask.encode())]),
     );
+}
+
+#[test]
+fn leaves_and_their_keys_match_their_golden_bytes() {
+    let (group, mut operand) = (GroupId(300), Vec::new());
+    packed::put((b"....f", Some(&[7; 130])), &mut operand);
+    packed::put((b"....g", None), &mut operand);
+    let samples = [
+        ("an operand", operand),
+        (Family::Leaves.name(), leaves::whole(group, b"\x01....\0\x01k")),
+        (Family::Bounds.name(), leaves::final_leaf(group, b"\x01....\0\x01k")),
+        ("a frontier", keys::frontier(group).into()),
+        ("has leaves", keys::HAS_LEAVES.into()),
+    ];
+    check_bytes("storage::engine::leaves", samples);
+}
+
+#[test]
+fn a_file_of_rows_matches_its_golden_bytes() {
+    let mut file = row_files::format::Writer::new(Vec::new(), &Some("name".into())).unwrap();
+    file.push(b"name", b"").and_then(|()| file.push(b"next", &[7; 130])).unwrap();
+    check_bytes("storage::row_files", [("a last file", file.finish(&None).unwrap())]);
 }
 
 /// A row that moved to another family would no longer be found.

@@ -74,26 +74,36 @@ impl Engine {
         Ok(Net::of(&[deletions.take()])?.run)
     }
 
-    pub(super) fn put(
+    pub fn put(
         &self,
         group: GroupId,
         rows: &[Row],
         applied: Option<&Applied>,
     ) -> Result<(), DiskError> {
-        self.spill(group)?;
         // The last row of each name is kept.
         let mut rows: Vec<_> =
             rows.iter().rev().map(|row| (&*row.name, Some(&*row.value))).collect();
         rows.sort_by_key(|row| row.0);
         rows.dedup_by_key(|row| row.0);
+        self.put_sorted(group, rows.iter().copied(), applied)
+    }
+
+    /// The names must rise.
+    pub fn put_sorted<'a>(
+        &self,
+        group: GroupId,
+        rows: impl Iterator<Item = RowChange<'a>> + Clone,
+        applied: Option<&Applied>,
+    ) -> Result<(), DiskError> {
+        self.spill(group)?;
         self.write(group, applied, || {
             let (mut batch, mut counts) = Default::default();
-            self.add_changes(group, &[], rows.iter().copied(), &mut batch, &mut counts)?;
+            self.add_changes(group, &[], rows.clone(), &mut batch, &mut counts)?;
             Ok((batch, counts))
         })
     }
 
-    pub(super) fn clear(&self, group: GroupId, applied: Option<&Applied>) -> Result<(), DiskError> {
+    pub fn clear(&self, group: GroupId, applied: Option<&Applied>) -> Result<(), DiskError> {
         self.spill_if_sound(group)?;
         self.stages.discard(group);
         // A range deletion slows every group's reads for a while, so a new replica is spared it.

@@ -129,6 +129,21 @@ impl<'a> Cursor<'a> {
         Ok(name.map(|name| self.seek(name)).transpose()?.is_some())
     }
 
+    /// Shows `visit` each row from `start` on, for as long as it says to go on. Returns whether it always did.
+    pub fn visit_from(
+        &mut self,
+        start: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<bool, DiskError> {
+        self.seek(start)?;
+        while let Some((name, value)) = self.next()? {
+            if !visit(name, value) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// All rows whose names extend the span's prefix, [packed], unless they have more than about `most` bytes.
     pub fn fields(&mut self, most: usize) -> Result<Option<Vec<u8>>, DiskError> {
         let (stem, mut fields) = (self.span.prefix, Vec::new());

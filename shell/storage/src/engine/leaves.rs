@@ -62,6 +62,10 @@ pub fn whole(group: GroupId, head: &[u8]) -> Vec<u8> {
     key_after(group, head, WHOLE)
 }
 
+pub fn final_leaf(group: GroupId, head: &[u8]) -> Vec<u8> {
+    key_after(group, head, FINAL)
+}
+
 fn key_after(group: GroupId, head: &[u8], last: u8) -> Vec<u8> {
     [&keys::row_header(group)[..], head, &[last]].concat()
 }

@@ -67,15 +67,17 @@ impl RowBuffer {
 
     /// Gathers rows from `start` to the cursor's end. Returns whether it got that far.
     fn reap(&mut self, cursor: &mut Cursor, start: &[u8]) -> Result<bool, DiskError> {
-        cursor.seek(start)?;
-        while let Some((name, value)) = cursor.next()? {
-            if self.allowance == 0 {
-                return Ok(false);
-            }
-            self.allowance = self.allowance.saturating_sub(ROW_HEADER + name.len() + value.len());
-            self.rows.push(Row { name: name.into(), value: value.into() });
+        cursor.visit_from(start, |name, value| self.take(name, value))
+    }
+
+    /// Returns whether it had room for the row.
+    fn take(&mut self, name: &[u8], value: &[u8]) -> bool {
+        if self.allowance == 0 {
+            return false;
         }
-        Ok(true)
+        self.allowance = self.allowance.saturating_sub(ROW_HEADER + name.len() + value.len());
+        self.rows.push(Row { name: name.into(), value: value.into() });
+        true
     }
 }
 
@@ -285,18 +287,31 @@ impl Engine {
     ) -> Result<(Vec<Row>, bool), DiskError> {
         let start = after.map(|after| [after, &[0]].concat()).unwrap_or_default();
         let mut row_buffer = RowBuffer::new(max_bytes.max(1));
+        let is_last =
+            self.visit_view(view, group, &start, |name, value| row_buffer.take(name, value))?;
+        Ok((row_buffer.rows, is_last))
+    }
+
+    /// Shows `visit` each row from `start` on, for as long as it says to go on. Returns whether it always did.
+    pub fn visit_view(
+        &self,
+        view: &Snapshot,
+        group: GroupId,
+        start: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<bool, DiskError> {
         let options = || {
             let mut options = ReadOptions::default();
             options.fill_cache(false);
             options
         };
         for families in Family::IN_ORDER {
-            let reap = |rows: &mut Cursor| row_buffer.reap(rows, &start);
-            if !self.walk(group, Span::under(&[]), families, Source::View(view), options, reap)? {
-                return Ok((row_buffer.rows, false));
+            let visit = |rows: &mut Cursor| rows.visit_from(start, &mut visit);
+            if !self.walk(group, Span::under(&[]), families, Source::View(view), options, visit)? {
+                return Ok(false);
             }
         }
-        Ok((row_buffer.rows, true))
+        Ok(true)
     }
 
     /// The state that a group was in when it was last spilled.

@@ -1,6 +1,6 @@
 //! An engine's writer is the only thread that changes its groups' rows, so it orders their writes and snapshots.
 
-use std::{sync::Arc, thread};
+use std::{io, sync::Arc, thread};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, unbounded};
@@ -11,18 +11,21 @@ use tallyport_model::{
     rows::{Query, Row},
 };
 
-use crate::{Requester, Shared, error::DiskError, maintenance::MaintenanceTask, send};
+use crate::{
+    Export, Requester, Shared, error::DiskError, maintenance::MaintenanceTask, row_files, send,
+};
 
 /// Answers are held back for at most this many jobs, to share a worker's wake-up.
 const JOBS_PER_BATCH: usize = 16;
 
-/// The engine's share of [`DiskOp`](tallyport_model::disk::DiskOp).
+/// The engine's share of [`DiskOp`](tallyport_model::disk::DiskOp), and exports.
 pub(crate) enum Job {
     Checkpoint { bodies: Vec<Bytes>, applied: Applied },
     OpenSnapshot { snapshot: u64 },
     ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
     LoadSnapshot { snapshot: u64, load: u64, query: Query },
     CloseSnapshot { snapshot: u64 },
+    Export { export: Box<Export>, answer: Sender<io::Result<Option<Blob>>> },
     Wipe { applied: Applied },
     Ingest { chunk: u64, rows: Vec<Row> },
     Install { applied: Applied },
@@ -39,6 +42,7 @@ struct Chunk<'a> {
 enum Wanted {
     Rows { snapshot: u64, after: Option<Blob>, max_bytes: usize },
     Load { load: u64, query: Query },
+    File { export: Box<Export>, answer: Sender<io::Result<Option<Blob>>> },
 }
 
 struct Writer<'a> {
@@ -88,6 +92,18 @@ fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
             Wanted::Load { load, query } => engine
                 .load_view(&view, group, &query)
                 .map(|rows| DiskCompletion::Loaded { load, rows }),
+            Wanted::File { export, answer } => {
+                match row_files::write(engine, &view, group, &export) {
+                    Ok(result) => {
+                        send(&answer, result);
+                        continue;
+                    }
+                    Err(error) => {
+                        send(&answer, Err(io::Error::other(error.clone())));
+                        Err(error)
+                    }
+                }
+            }
         };
         shared.answer_read(requester, done);
     }
@@ -122,6 +138,9 @@ impl Writer<'_> {
             }
             Job::LoadSnapshot { snapshot, load, query } => {
                 self.read_view(requester, snapshot, Wanted::Load { load, query });
+            }
+            Job::Export { export, answer } => {
+                self.read_view(requester, export.snapshot, Wanted::File { export, answer });
             }
             Job::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
             Job::Wipe { applied } => self.clear(group, Some(&applied))?,

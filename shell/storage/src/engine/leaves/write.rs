@@ -6,7 +6,7 @@ use tallyport_model::{
     rows::packed::{self, Entry},
 };
 
-use super::{FINAL, MOST_BYTES, WHOLE, is_too_large, key_after, split_field, split_key};
+use super::{FINAL, MOST_BYTES, WHOLE, final_leaf, is_too_large, split_field, split_key};
 use crate::{
     engine::{
         Engine,
@@ -125,7 +125,7 @@ impl<'a> Leaves<'a> {
         }
         self.batch.delete_cf(self.leaves, key);
         self.batch.delete_cf(self.bounds, key);
-        Ok((kind[0] == 0).then(|| key_after(self.group, head, FINAL)))
+        Ok((kind[0] == 0).then(|| final_leaf(self.group, head)))
     }
 
     /// Writes a leaf anew with these changes, as several if it is too large.
