@@ -3,7 +3,8 @@
 //!     cargo run --profile timing -p tallyport-storage --example engine_cost -- [WORD...]
 //!
 //! `history` adds the change log, and `untimed` gives the IDs no time. `trades=N`, `players=N`, `items=N`,
-//! `groups=N` and `memory=MIB` set the size. `whole` logs each inventory as one row. The memory is the node's, and the engine is flushed as its log would ask.
+//! `groups=N` and `memory=MIB` set the size. `whole` logs each inventory as one row, and `leader` reads every group
+//! in place of a third. The memory is the node's, and the engine is flushed as its log would ask.
 
 use std::{collections::BTreeMap, env, fs, path::Path, sync::mpsc, thread, time::Duration};
 
@@ -45,6 +46,7 @@ struct Bench {
     has_history: bool,
     is_timed: bool,
     is_whole: bool,
+    led_one_in: usize,
     logged: u64,
     trades: u64,
     index: u64,
@@ -74,6 +76,7 @@ fn main() {
         has_history: has("history"),
         is_timed: !has("untimed"),
         is_whole: has("whole"),
+        led_one_in: if has("leader") { 1 } else { 3 },
         logged: 0,
         trades: 0,
         index: 0,
@@ -160,8 +163,9 @@ impl Bench {
         }
         if self.trades.is_multiple_of(TRADES_PER_CHECKPOINT) {
             self.checkpoint();
-            // A node leads a third of its groups.
-            (0..self.groups()).step_by(3).for_each(|group| self.look_for_new_id(group));
+            (0..self.groups())
+                .step_by(self.led_one_in)
+                .for_each(|group| self.look_for_new_id(group));
         }
     }
 
@@ -185,7 +189,7 @@ impl Bench {
                 let row = &[&[4], name.as_flattened()].concat();
                 shard.entry.push(Change::Put { row, value: &std::mem::take(&mut shard.page) });
             }
-            shard.entries.push(shard.entry.take());
+            shard.entries.extend((shard.entry.size() > 0).then(|| shard.entry.take()));
             shard.intents.drain(..).for_each(|row| shard.entry.push(Change::Delete { row: &row }));
         }
     }

@@ -44,9 +44,7 @@ impl Engine {
         } else {
             match Net::of(bodies) {
                 Err(malformed) => return Ok(Err(malformed)),
-                Ok(net) if net.prefixes.is_empty() => {
-                    self.stages.add(group, net.run, applied, room == 0)
-                }
+                Ok(net) if net.prefixes.is_empty() => self.stages.add(group, net.run, applied),
                 // These are too rare to be worth staging.
                 Ok(Net { prefixes, run }) => {
                     stage.note_deletions(&run);

@@ -34,13 +34,12 @@ const GROUP_DIVISOR: usize = 6;
 /// About so many runs of one size are merged at once. With more, a row is copied less often, and a
 /// search has more runs to ask.
 const FAN_IN: usize = 8;
-const FAN_IN_IF_UNREAD: usize = 24;
 /// A group counts as unread once nobody has read it for so long.
 const READ_LATELY: Duration = Duration::from_secs(30);
 /// A group's checkpoints are sorted once they have its share of this fraction of the budget, or so many
-/// bytes. Those take a few milliseconds, and fit the processor's cache.
+/// bytes. More would not stay in the processor's cache, and cost more to sort than they save.
 const UNSORTED_DIVISOR: usize = 4;
-const MOST_UNSORTED_BYTES: usize = 1 << 20;
+const MOST_UNSORTED_BYTES: usize = 128 << 10;
 
 /// A spill may then take most of a second, though rows are usually deleted by the chunkful.
 const MOST_CHUNKS_TO_READ: usize = 16_384;
@@ -141,18 +140,18 @@ impl Stages {
         let bytes = bytes + stage.unsorted_bytes.fetch_add(bytes, SeqCst);
         drop(unsorted);
         if bytes >= room {
-            self.sort(stage, FAN_IN_IF_UNREAD);
+            self.sort(stage);
         }
     }
 
     /// Takes a checkpoint that has been sorted.
-    pub fn add(&self, group: GroupId, run: Run, applied: Applied, is_read: bool) {
+    pub fn add(&self, group: GroupId, run: Run, applied: Applied) {
         let stage = self.of(group);
         let mut staged = stage.applied.lock().expect("not poisoned");
         *staged = Some(applied);
         // mutant: unsorted_come_first
-        self.sort(stage, MOST_RUNS);
-        self.push(stage, run, if is_read { FAN_IN } else { FAN_IN_IF_UNREAD });
+        self.sort(stage);
+        self.push(stage, run);
     }
 
     /// A group's runs, with every checkpoint that has been reported. While they are held, RocksDB has
@@ -161,23 +160,23 @@ impl Stages {
         let stage = self.of(group);
         if stage.begin_read() {
             // mutant: reader_sorts
-            self.sort(stage, MOST_RUNS);
+            self.sort(stage);
         }
         stage.sorted()
     }
 
-    fn sort(&self, stage: &Stage, fan_in: usize) {
+    fn sort(&self, stage: &Stage) {
         let mut unsorted = stage.unsorted.lock().expect("not poisoned");
         if !unsorted.is_empty() {
             let changes = std::mem::take(&mut *unsorted);
-            self.push(stage, Net::of(&changes).expect("they have been decoded").run, fan_in);
+            self.push(stage, Net::of(&changes).expect("they have been decoded").run);
             self.size.fetch_sub(stage.unsorted_bytes.swap(0, SeqCst), Relaxed);
         }
     }
 
     /// No run is left with far fewer rows than all newer ones together, so there are few runs to
     /// search, and a row is merged only a few times.
-    fn push(&self, stage: &Stage, run: Run, fan_in: usize) {
+    fn push(&self, stage: &Stage, run: Run) {
         if run.rows() == 0 {
             return;
         }
@@ -185,13 +184,10 @@ impl Stages {
         let mut runs = stage.sorted().to_vec();
         let (mut kept, mut newer_rows) = (runs.len(), run.rows());
         for (index, older) in runs.iter().enumerate().rev() {
-            if (fan_in - 1) * older.rows() <= newer_rows {
+            if (FAN_IN - 1) * older.rows() <= newer_rows || index + 2 >= MOST_RUNS {
                 kept = index;
             }
             newer_rows += older.rows();
-        }
-        if kept + 2 >= MOST_RUNS {
-            kept = MOST_RUNS / 2;
         }
         runs.push(Arc::new(run));
         if runs.len() - kept > 1 {
@@ -226,7 +222,7 @@ impl Stages {
         stage.check()?;
         if let Some(applied) = &*staged {
             // mutant: spill_sorts
-            self.sort(stage, MOST_RUNS);
+            self.sort(stage);
             let runs = stage.sorted().clone();
             write(&runs, applied).inspect_err(|error| {
                 if let DiskError::Confined(_) = error {

@@ -3,7 +3,7 @@
 //! It takes a quarter of a tree's room, is made and freed in one step, and is already in the form in
 //! which it is sent. See journal/decisions/leaves.md.
 
-use std::iter::Peekable;
+use std::{cmp::Ordering, iter::Peekable};
 
 use tallyport_model::{
     codec,
@@ -92,11 +92,13 @@ impl Base {
         let mut packed = Vec::with_capacity(self.pairs.len() + room);
         let (mut count, mut copied) = (self.len(), 0);
         for (key, value) in changes {
-            let found = self.find(key);
-            let (Ok(nth) | Err(nth)) = found;
+            // Many searches from the top would wait for memory far longer than one pass does.
+            let is_before = |&&field: &&(u32, u32)| self.order(field, key).is_lt();
+            let nth = copied + self.index[copied..].iter().take_while(is_before).count();
+            let is_found = self.index.get(nth).is_some_and(|&it| self.order(it, key).is_eq());
             packed.extend_from_slice(&self.pairs[start(copied)..start(nth)]);
-            copied = nth + usize::from(found.is_ok());
-            count = count + usize::from(value.is_some()) - usize::from(found.is_ok());
+            copied = nth + usize::from(is_found);
+            count = count + usize::from(value.is_some()) - usize::from(is_found);
             if let Some(value) = value {
                 codec::put_bytes(&key.name, &mut packed);
                 codec::put_bytes(value, &mut packed);
@@ -107,9 +109,12 @@ impl Base {
     }
 
     fn find(&self, key: &FieldKey) -> Result<usize, usize> {
-        self.index.binary_search_by(|&field| {
-            u64::from(field.0).cmp(&key.place).then_with(|| self.entry(field).1.cmp(&key.name))
-        })
+        self.index.binary_search_by(|&field| self.order(field, key))
+    }
+
+    #[inline]
+    fn order(&self, field: (u32, u32), key: &FieldKey) -> Ordering {
+        u64::from(field.0).cmp(&key.place).then_with(|| self.entry(field).1.cmp(&key.name))
     }
 
     #[inline]
