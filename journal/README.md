@@ -113,6 +113,10 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [larger-than-memory](decisions/larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
 | [heads-and-fields](decisions/heads-and-fields.md) | Wallets and inventories that do not fit: fewer device reads, and a log that read before it wrote. |
 | [receipt-order](decisions/receipt-order.md) | Ordering receipts by the time in their IDs, so that they do not get dearer as they pile up. |
+| [leaves](decisions/leaves.md) | A small hash as one row of RocksDB, a large one in packed pieces on disk and in memory, and what a load still writes. |
+| [page-cache-reads](decisions/page-cache-reads.md) | A worker reads the tables that the kernel has cached, and hands over only what needs the device. |
+| [unsorted-checkpoints](decisions/unsorted-checkpoints.md) | A follower gathers checkpoints before it sorts them, and what the stage still costs. |
+| [row-files](decisions/row-files.md) | A shard's rows as sorted files, and why those are not RocksDB's tables. |
 | [sealed-chunks](decisions/sealed-chunks.md) | Writing outcomes and history once, and the plan for storage that stays fast with terabytes. |
 | [compression](decisions/compression.md) | Halving the space of outcomes and history without changing a row, and a codec of our own that lost. |
 | [leader transfer](decisions/hand-over.md) | What a change of leader cost, and a transferee that rehearses. |

@@ -1,6 +1,6 @@
 # A hash: one row a field, or one value?
 
-**Conclusion.** A hash is stored as one row for each field. Storing it as one value saved 7% on small inventories that miss the cache, but failed on large ones.
+**Conclusion.** A hash has one row for each field in the log, but the engine now packs those into [leaves](leaves.md). This first attempt at one value for a whole hash saved 7% on small inventories that miss the cache, but failed on large ones.
 A large hash is deleted by one range deletion, whose threshold is now 1,024 fields or [256 KiB](../../docs/reference/commands.md#limits).
 
 An inventory is traded one item at a time and read whole. With one row a field, a trade is cheap at any
