@@ -12,7 +12,7 @@ A prototype played the same messages on the same machines. A routed trade took 5
 - **Layout.** A node links to its cell, and to the node with its place in each cell of its row and column. Cells fill a square of side 8 row by row, which then grows by a column and a row in turn, so a new cell only adds links.
   A node has at most 16 links among 135 nodes, 21 among 400 and 29 among 1,000. Up to 48 nodes are one cell, and so a mesh. When one of 396 nodes leaves, at most 68 links change.
 - **Routes.** One breadth-first search, over the layout and the flood, gives the first hops of all shortest ways. In a whole grid those are the remaining dimensions, so uneven cells and dead links need no code of their own. A frame lists its relays and returns to none.
-- **Echo.** A packet says how many its sender has read, and how long it held the last. That gives the turn to write, the round trip, a window of bytes, and the silence. The least gap is 25 µs for each link, up to 0.5 ms. The longest is two round trips, up to 0.5 ms for each link and 10 ms in all, or 1.5 ms for Raft, and the queueing that the node meets is added. A link may also write out of turn three times, and then once in 25 ms.
+- **Echo.** A packet says how many its sender has read, and how long it held the last. That gives the turn to write, the round trip, a window of bytes, and the silence. The least gap is 25 µs for each link, up to 0.5 ms. The longest is two round trips, up to 0.5 ms for each link and 10 ms in all, or 1.5 ms for Raft, and the queueing that the node meets is added. A link may also write out of turn three times, and then once in 25 ms, unless the queueing is 10 ms or more.
 - **Links in doubt.** After 0.1 s of silence plus its timeout, small frames go round a link. Nobody else is told, so a relay may try another in turn, up to the fourth hop.
 - **Dead links.** An idle link is probed twice a second, and is dead after 1.75 s plus its timeout. It is trusted again once it has carried 9 KB, so one that loses only large packets stays dead. Each node floods its dead and extra links.
 - **What strangers need.** Only neighbours read a greeting or meet a refusal. So a node's run travels in its report, ahead of its frames, and a node that no way reaches counts as having exited. Fences and histories were already checked by a frame's origin.
@@ -62,6 +62,7 @@ Storms still lose, delay and repeat single messages, above the transport. A link
 - **Routing by one's own map alone.** With 9 new nodes, 12 that changed cells and only some nodes told, frames took all eight hops. Using the links that only the peer keeps left 6 of 741,000 frames lost, over 36 seeds. Going on using and reporting former links for 30 s left none lost, though 2 took eight hops.
 - **Keeping to a link until it is dead.** That is 1.75 s, where the link monitor had a relay in 0.3 s, which was before any election. Hence the links in doubt.
 - **Strict turns.** With round trips of 20 ms, a heartbeat that was still unanswered held up a lone request. A snapshot took 2.5 round trips where the limit is 2.4, so a quiet link now writes out of turn.
+- **Writes out of turn in a full network.** Forty a second on each link were enough to keep it full. Among 24 nodes, 15,000 packets a second then served 320 requests, of a capacity of 920.
 - **A window of at least 32 KB.** At 400 KB a second, a small commit beside a large entry took over 300 ms. It takes less with 16 KB.
 - **Telling a queue from a detour by the smoothed deviation.** That fades with samples, and a congestion window leaves few. After every link had lengthened by 50 ms, 104 of 1,000 requests a second were served. Comparing samples that are 0.2 s apart serves over 900.
 - **An extra link that only one end reported.** Two of the first 600 seeds found it. A node whose fixed links had all broken still had a former link, thought that it had a majority, and made no bridge. The other end had restarted and knew nothing of that link, so nobody had a way back. Each packet now says whether its sender counts on the link.

@@ -9,8 +9,8 @@ use tallyport_model::{Instant, codec::Malformed, transport::TokenBucket};
 
 use crate::{
     limits::{
-        EARLY_WRITES, LONGEST_RAFT_GAP, LONGEST_RIDE_WAIT, NEVER, PACKET_BYTES, PROBE_GAP,
-        PROGRESS_GAP,
+        EARLY_WRITES, LONGEST_GAP, LONGEST_RAFT_GAP, LONGEST_RIDE_WAIT, NEVER, PACKET_BYTES,
+        PROBE_GAP, PROGRESS_GAP,
     },
     packet::{Answer, Head},
     round_trip::RoundTrip,
@@ -134,6 +134,10 @@ impl Echo {
             gap = gap.min(LONGEST_RAFT_GAP + pace.queueing / 2);
         }
         let Some(last) = self.last_write else { return Instant(0) };
+        // They would keep a full network full.
+        if pace.queueing >= LONGEST_GAP {
+            return last + gap;
+        }
         (last + gap).min(self.early_writes.ready_at().max(last + pace.least_gap))
     }
 
