@@ -30,6 +30,7 @@ use tallyport_model::{
 };
 use tallyport_placement::{PlacementView, ReplicaAssignment, RunStatus};
 use tallyport_replication::{Group, Identity};
+use tallyport_shard::{CachePledge, SharedRoom};
 
 use self::{by_group::ByGroup, log_budget::LogBudget, lost_writes::LostWrites};
 use crate::{
@@ -44,6 +45,7 @@ const SNAPSHOT_BYTES_AT_ONCE: u64 = 64 << 20;
 
 pub(crate) struct ReplicaSet {
     running: ByGroup<Box<ReplicaSlot>>,
+    pledge: Option<CachePledge>,
     /// The replicas found on the disk at the start. They wait for the first view to say whether
     /// they are wanted.
     recovered: BTreeMap<GroupId, RecoveredReplica>,
@@ -99,6 +101,7 @@ impl ReplicaSet {
             recovered.replicas.iter().filter(|found| router.owns(Endpoint::Group(found.group)));
         ReplicaSet {
             running: ByGroup::default(),
+            pledge: None,
             recovered: ours.map(|found| (found.group, found.clone())).collect(),
             damaged: BTreeMap::new(),
             touched: Vec::new(),
@@ -531,12 +534,22 @@ impl ReplicaSet {
         Ok(())
     }
 
-    /// Divides `bytes` of cache evenly among the shards that this worker leads, or is about to.
-    pub fn share_memory(&mut self, bytes: usize) {
-        let leaders = self.iter().filter(|replica| replica.has_cache()).count();
+    /// Gives `bytes` to the node's caches, among which are those of the shards that this worker leads or is about to.
+    pub fn share_memory(&mut self, bytes: usize, room: &SharedRoom) {
+        self.pledge = None;
+        self.pledge =
+            Some(room.pledge(bytes, self.iter().filter(|replica| replica.has_cache()).count()));
+        self.follow_memory(bytes, room);
+    }
+
+    /// Gives each cache its part of the node's memory, if any worker has changed that.
+    #[inline]
+    pub fn follow_memory(&mut self, bytes: usize, room: &SharedRoom) {
+        let Some(pledge) = &mut self.pledge else { return self.share_memory(bytes, room) };
+        let Some(each) = pledge.take_change() else { return };
         for (&group, slot) in self.running.iter_mut() {
             if slot.replica.has_cache() {
-                slot.touch(group, &mut self.touched).set_memory(bytes / leaders);
+                slot.touch(group, &mut self.touched).set_memory(each);
             }
         }
     }

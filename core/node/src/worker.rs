@@ -296,10 +296,10 @@ impl Worker {
         self.ctx.coordinator_host.receiver.subscribers = Some(subscribers);
     }
 
-    /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
+    /// Changes what it adds to the memory of its node's caches, which at first is `Config::memory`.
     pub fn set_cache_allowance(&mut self, bytes: usize) {
         self.cache_allowance = bytes;
-        self.replica_set.share_memory(bytes);
+        self.replica_set.share_memory(bytes, &self.ctx.tuning.shard.shared_room);
     }
 
     /// What the clock that timestamps come from shows at `now`, if it hears of no later one first.

@@ -53,7 +53,10 @@ pub use describe::describe;
 pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
-pub use limits::{full_disk::Reserve, shared_room::SharedRoom};
+pub use limits::{
+    full_disk::Reserve,
+    shared_room::{CachePledge, SharedRoom},
+};
 pub use loss_scan::{Barrier, LogScan};
 pub use mvcc::cache::prefetch::Prefetch;
 pub use split::{SplitOrder, child::Child, cut_in, keeps_rows_of};

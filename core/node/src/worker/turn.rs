@@ -245,13 +245,20 @@ impl Worker {
 
     /// Divides the cache anew if the leaderships have changed, and informs the supervisor.
     fn report_status(&mut self) {
-        let WorkerContext { router, coordinator_host, leader_states_changed, read_watch, .. } =
-            &mut self.ctx;
+        let WorkerContext {
+            router,
+            coordinator_host,
+            leader_states_changed,
+            read_watch,
+            tuning,
+            ..
+        } = &mut self.ctx;
         self.replica_set.note_read_wait(read_watch.look(router.now()));
         if std::mem::take(leader_states_changed) {
-            self.replica_set.share_memory(self.cache_allowance);
+            self.replica_set.share_memory(self.cache_allowance, &tuning.shard.shared_room);
             self.status_reporter.send_this_turn();
         }
+        self.replica_set.follow_memory(self.cache_allowance, &tuning.shard.shared_room);
         self.status_reporter.send_if_due(
             &mut self.replica_set,
             coordinator_host.is_draining(),
