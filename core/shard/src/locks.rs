@@ -332,7 +332,7 @@ impl LockTable {
         for on_key in requests.chunk_by(|a, b| a.lock.key == b.lock.key) {
             let key = on_key[0].lock.key;
             // mutant: inflated_key_takes_no_light_hold
-            if self.light.has_room(key, on_key.len()) && !self.is_inflated(key) {
+            if !self.is_inflated(key) && self.light.has_room(key, on_key.len()) {
                 on_key.iter().for_each(|request| self.light.add(holder, request, now));
             } else {
                 self.grant(holder, on_key, now);

@@ -1,6 +1,6 @@
 //! Two kinds of time: [`Instant`] measures durations, and [`Timestamp`] orders transactions.
 
-use std::{ops, time::Duration};
+use std::{cell::Cell, ops, time::Duration};
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
@@ -129,6 +129,8 @@ pub struct Clock {
     witnesses: Witnesses,
     /// The wall time that they and this node agreed on at that instant.
     agreed_wall: Interval,
+    /// Whether the witnesses dispute its latest end, once that has been asked.
+    is_date_disputed: Cell<Option<bool>>,
     /// When that was last narrow.
     last_agreement: Instant,
     /// The latest time that another node's wall clock is known to have shown.
@@ -166,6 +168,7 @@ impl Clock {
             told: ToldTime::default(),
             witnesses,
             agreed_wall,
+            is_date_disputed: Cell::new(None),
             last_agreement: now,
             heard: Timestamp(0),
             doubt: None,
@@ -193,6 +196,7 @@ impl Clock {
         let was_narrow = self.agreed_wall.is_narrow();
         // mutant: wall_time_agreed
         self.agreed_wall = self.witnesses.agree(wall, now);
+        self.is_date_disputed.set(None);
         if was_narrow || self.agreed_wall.is_narrow() {
             self.last_agreement = now;
         }
@@ -327,9 +331,10 @@ impl Clock {
     #[inline]
     pub fn is_time_precise(&self) -> bool {
         let (own, told) = self.own_wall;
-        self.agreed_wall(self.now).is_precise()
-            && !self.is_doubt_unanswered()
-            && !self.witnesses.dispute_date(self.agreed_wall.latest, own, told)
+        let ask = || self.witnesses.dispute_date(self.agreed_wall.latest, own, told);
+        let is_disputed = self.is_date_disputed.get().unwrap_or_else(ask);
+        self.is_date_disputed.set(Some(is_disputed));
+        self.agreed_wall(self.now).is_precise() && !self.is_doubt_unanswered() && !is_disputed
     }
 
     /// What this node knows of the other nodes' wall clocks.

@@ -47,34 +47,35 @@ impl<'a> Access<'a> for &'a Step {
     }
 }
 
-impl<'a> Access<'a> for StepRef<'a> {
+/// A flat step, with its operation.
+impl<'a> Access<'a> for (StepRef<'a>, OpRef<'a>) {
     #[inline(always)]
     fn field(self) -> Option<&'a [u8]> {
-        StepRef::field(self)
+        self.0.field()
     }
     #[inline(always)]
     fn writes(self) -> bool {
-        StepRef::writes(self)
+        self.0.writes()
     }
-    #[inline(never)]
+    #[inline(always)]
     fn removes(self) -> bool {
-        matches!(self.op(), OpRef::Delete { .. })
+        matches!(self.1, OpRef::Delete { .. })
     }
     #[inline(always)]
     fn commutes(self) -> bool {
-        StepRef::commutes(self)
+        self.0.commutes()
     }
     #[inline(always)]
     fn position(self) -> u32 {
-        StepRef::position(self)
+        self.0.position()
     }
     #[inline(always)]
     fn answered(self) -> bool {
-        StepRef::answered(self)
+        self.0.answered()
     }
     #[inline(always)]
     fn on_counter(self) -> Option<OpRef<'a>> {
-        self.is_counter_operation().then(|| self.op())
+        self.0.is_counter_operation().then_some(self.1)
     }
 }
 

@@ -217,8 +217,10 @@ impl Cache {
         range: SlotRange,
         engine: &mut Engine,
     ) -> Option<KeyId> {
-        if let Some(id) = self.data.find(NameHash::of(name), |id| self[id].name.is(name))
+        // Two names with one hash are left for the longer way.
+        if let Some(id) = self.data.find(NameHash::of(name), |_| true)
             && let key = &mut self[id]
+            && key.name.is(name)
             && key.has(&Part::Head)
             && range.contains(key.slot)
         {
@@ -237,7 +239,11 @@ impl Cache {
     ) -> Option<KeyId> {
         // mutant: loaded_at_once_in_range
         let id = range.contains(Slot::of(name)).then(|| self.find(Space::Data, &name.into()))?;
-        self.load_at_once(id, &Part::Head, engine).map(|()| id)
+        self[id]
+            .has(&Part::Head)
+            .then_some(())
+            .or_else(|| self.load_at_once(id, &Part::Head, engine))?;
+        Some(id)
     }
 
     /// Loads one row, if the engine has it at hand. One that is malformed is left for a load to report.

@@ -250,5 +250,9 @@ pub struct Unseen {
 /// It is zero just if the key is missing.
 #[inline]
 pub fn size(value: &Value) -> i64 {
-    (value.fields() as i64).max((!matches!(value, Value::Missing)).into())
+    match *value {
+        Value::Missing => 0,
+        Value::Hash { fields, .. } => fields.max(1) as i64,
+        Value::String(_) | Value::LongString { .. } => 1,
+    }
 }

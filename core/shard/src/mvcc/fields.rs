@@ -225,15 +225,12 @@ impl Fields {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn heap_bytes(&self) -> usize {
         match self {
             Fields::Unknown => 0,
             Fields::Packed(packed) => packed.heap_bytes(),
-            Fields::Tree(tree) => {
-                let copies = if tree.keeps_packed() { 2 } else { 1 };
-                copies * tree.bytes + FIELD_OVERHEAD * tree.entries() + tree.base.heap_bytes()
-            }
+            Fields::Tree(tree) => tree.heap_bytes(),
         }
     }
 
@@ -449,6 +446,12 @@ impl Fields {
 impl Tree {
     fn entries(&self) -> usize {
         self.fields.len() + self.absent.len() + self.ranges.len()
+    }
+
+    #[inline(never)]
+    fn heap_bytes(&self) -> usize {
+        let copies = if self.keeps_packed() { 2 } else { 1 };
+        copies * self.bytes + FIELD_OVERHEAD * self.entries() + self.base.heap_bytes()
     }
 
     fn keeps_packed(&self) -> bool {

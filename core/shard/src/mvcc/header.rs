@@ -77,6 +77,16 @@ impl Value {
             && self.bytes() > MAX_INLINE_BYTES.get()
     }
 
+    /// If so, it is no [long text](Value::is_long_text).
+    #[inline(always)]
+    pub fn is_short(&self) -> bool {
+        match self {
+            Value::String(text) => text.heap_bytes() <= MAX_INLINE_BYTES.get(),
+            Value::Missing | Value::Hash { .. } => true,
+            Value::LongString { .. } => false,
+        }
+    }
+
     /// The value as its head holds it.
     #[inline]
     pub fn in_head(&self, space: Space) -> Cow<'_, Value> {

@@ -44,32 +44,36 @@ impl Part {
     }
 }
 
+/// All that a read of a string needs comes first, and lies in two cache lines. The whole lies in three.
+#[repr(C, align(32))]
 pub struct Key {
     pub name: Blob,
-    pub space: Space,
+    pub value: Value,
+    /// The newest commit, or for a missing key something no older than its deletion.
+    pub version: Timestamp,
+    /// The batch that must commit before this key's state is revealed.
+    // mutant: read_below_unlogged
+    pub certain_after: BatchId,
+    pub meta: KeyMeta,
     pub slot: Slot,
     /// The low half of its [`Cursor`], whose high half is its slot.
     spot: u16,
+    pub space: Space,
     loaded: bool,
-    pub value: Value,
-    pub meta: KeyMeta,
-    /// The newest commit, or for a missing key something no older than its deletion.
-    pub version: Timestamp,
-    pub fields: Fields,
+    pub recently_used: bool,
     /// It stays in memory for as long as the undo log has any of this.
     past: Chain,
     /// The last batch that changed this key. Until that is stored, the engine's copy is stale.
     pub written_in: BatchId,
-    /// The batch that must commit before this key's state is revealed.
-    // mutant: read_below_unlogged
-    pub certain_after: BatchId,
-    pub heat: ContentionRate,
     /// How many requests and intents need this key to stay in memory.
     pub pins: u32,
+    pub heat: ContentionRate,
     /// Its loads in flight, and the plans that need it and are waiting for any load.
     pub loads: u32,
-    pub recently_used: bool,
+    pub fields: Fields,
 }
+
+const _: () = assert!(size_of::<Option<Key>>() == 160);
 
 impl Key {
     pub fn new(space: Space, name: Blob) -> Key {
@@ -198,9 +202,8 @@ impl Key {
     /// Logs the head, and then the row of a long string if that has changed.
     #[inline(never)]
     fn log_value(&self, was: &Value, outbox: &mut Outbox) {
-        let is_short = |value: &Value| !value.is_long_text(Space::Data);
         let is_missing = matches!(self.value, Value::Missing);
-        if self.space != Space::Data || is_missing || !is_short(&self.value) || !is_short(was) {
+        if self.space != Space::Data || is_missing || !self.value.is_short() || !was.is_short() {
             return self.log_any_value(was, outbox);
         }
         let head = |out: &mut Vec<u8>| header::write((self.version, &self.value, self.meta), out);

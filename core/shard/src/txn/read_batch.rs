@@ -20,10 +20,11 @@ use super::{at_once::enter, readers::ReadRequest};
 use crate::{
     Engine, Leader,
     eval::{basic::View, plan::Draft},
-    ids::{BatchId, RoundId},
+    ids::{BatchId, KeyId, RoundId},
     keyspace::clocks,
     mvcc::{
         fields::{Fields, MAX_PACKED_FIELDS},
+        header::Value,
         key::Part,
     },
     row_keys,
@@ -103,14 +104,15 @@ impl Leader {
         let position = clock.issue();
         // mutant: batch_notes_read
         self.outbox.note_read(position);
-        let is_open = self.is_open_to_reads(now);
+        let is_open =
+            self.is_open_to_reads(now) && !self.turn_budget.is_spent(&mut self.cache.cost, now);
         let came_by = may_expire.then(|| self.came_by(from, clock)).flatten();
         let mut reading = Reading::new(at, position, came_by, self.tuning.large);
 
         let (mut steps, mut count) = (batch.steps.iter(), 0);
         for member in batch.members.iter() {
             let (own, before) = (steps.as_bytes(), (self.answers.outputs.len(), reading.room));
-            let mut is_answered = is_open && !self.turn_budget.is_spent(&mut self.cache.cost, now);
+            let mut is_answered = is_open && !self.cache.cost.is_over_budget();
             let mut left = member.steps;
             while let Some(step) = (left > 0).then(|| steps.next()).flatten() {
                 is_answered = is_answered
@@ -273,11 +275,39 @@ impl Leader {
         engine: &mut Engine,
         clock: &Clock,
     ) -> Option<()> {
-        let Reading { at, position, came_by, .. } = *reading;
-        let op = step.is_simple_read().then(|| step.op())?;
+        step.is_simple_read().then_some(())?;
         let id = self.cache.find_loaded(step.key(), self.range, engine)?;
+        // Strings get a copy of the code, in which no operation is told from another again.
+        match (step.op(), &self.cache[id].value) {
+            (OpRef::Get { field: None } | OpRef::GetIfString, Value::String(_)) if IS_BATCH => {
+                self.read_key::<true>(id, (OpRef::GetIfString, None), reading, clock)
+            }
+            _ => self.read_any_key::<IS_BATCH>(id, step, reading, clock),
+        }
+    }
+
+    #[inline(never)]
+    fn read_any_key<const IS_BATCH: bool>(
+        &mut self,
+        id: KeyId,
+        step: StepRef,
+        reading: &mut Reading,
+        clock: &Clock,
+    ) -> Option<()> {
+        self.read_key::<IS_BATCH>(id, (step.op(), step.field()), reading, clock)
+    }
+
+    #[inline(always)]
+    fn read_key<const IS_BATCH: bool>(
+        &mut self,
+        id: KeyId,
+        (op, field): (OpRef, Option<&[u8]>),
+        reading: &mut Reading,
+        clock: &Clock,
+    ) -> Option<()> {
+        let Reading { at, position, came_by, .. } = *reading;
         let key = &self.cache[id];
-        let is_loaded = match (op, step.field()) {
+        let is_loaded = match (op, field) {
             (_, Some(field)) => key.fields.knows(field),
             (OpRef::Fields, _) => {
                 key.fields.is_complete() && key.value.fields() <= MAX_PACKED_FIELDS.get()
@@ -290,7 +320,7 @@ impl Leader {
             // mutant: batch_waits_for_log
             && (!IS_BATCH || self.outbox.has_committed(key.certain_after))
             // mutant: batch_meets_intents
-            && !self.locks.blocks_reader(id, step.field(), position);
+            && !self.locks.blocks_reader(id, field, position);
         is_settled.then_some(())?;
         // mutant: batch_sees_newest
         let then = match key.version > at {

@@ -140,7 +140,10 @@ impl Draft {
         is_indivisible: impl Fn(KeyId, &dyn Fn() -> bool) -> bool,
     ) {
         let mut placed = SmallVec::<[_; 16]>::new();
-        steps.iter().zip(&self.places).for_each(|(step, &at)| placed.push((at.into(), step)));
+        steps
+            .iter()
+            .zip(&self.places)
+            .for_each(|(step, &at)| placed.push((at.into(), (step, step.op()))));
         add_requests(&mut placed, (&self.keys, None), is_indivisible, &mut self.requests);
     }
 

@@ -8,7 +8,7 @@
 use tallyport_model::{
     Blob, SlotRange,
     collections::CollectionKind,
-    step::{OpRef, OutputRef, Reason, StepRef, StepsRef},
+    step::{OpRef, OutputRef, Reason, StepRef, StepsRef, TestRef},
 };
 
 use super::{Draft, FlatSteps, Need, load, note};
@@ -60,7 +60,7 @@ impl Draft {
                 None if !is_known => self.requests.len() - 1,
                 None => self.place_of_string(id)?,
                 Some(name) => {
-                    let removes = matches!(step.op(), OpRef::Delete { .. });
+                    let removes = step.overwrites() && matches!(step.op(), OpRef::Delete { .. });
                     // mutant: edits_lock_expiring_hash_whole
                     if step.writes() && is_indivisible(id, removes, cache) {
                         return Err(Exit::NotPlain);
@@ -68,11 +68,16 @@ impl Draft {
                     self.place_of_field(id, (name, step.writes()), cache, engine)?
                 }
             };
-            self.requests[place].include(step);
-            if self.fault.is_none() {
-                let end = steps.as_bytes().len() - rest.as_bytes().len();
-                self.edit(step, end, (id, place), cache).ok_or(Exit::NotPlain)?;
-            }
+            let end = steps.as_bytes().len() - rest.as_bytes().len();
+            // The commonest steps each get a copy of the code, in which no operation is told from another again.
+            let taken = match step.op() {
+                op @ OpRef::Add { field: None, .. } => self.take(step, op, end, (id, place), cache),
+                op @ OpRef::Guard { field: None, test: TestRef::AtLeast(_) } => {
+                    self.take(step, op, end, (id, place), cache)
+                }
+                _ => self.take_any(step, end, (id, place), cache),
+            };
+            taken.ok_or(Exit::NotPlain)?;
         }
         self.finish(cache).ok_or(Exit::NotPlain)
     }
@@ -134,21 +139,46 @@ impl Draft {
             self.bytes += loaded.ok_or(Exit::MustWait)?;
         }
         let lock = LockId { key: id, field: Some(Blob::new(name)) };
-        self.requests.insert(last + 1, LockRequest::for_no_steps(lock));
-        self.edits.insert(last + 1, Edit::None);
+        self.requests.push(LockRequest::for_no_steps(lock));
+        self.edits.push(Edit::None);
+        if last + 2 < self.edits.len() {
+            self.move_last_to(last + 1);
+        }
         Ok(last + 1)
     }
 
-    /// Runs a step that ends at this offset, unless it depends on an earlier write by more than a sum.
-    #[inline(always)]
-    fn edit(
+    #[inline(never)]
+    fn move_last_to(&mut self, place: usize) {
+        self.requests[place..].rotate_right(1);
+        self.edits[place..].rotate_right(1);
+    }
+
+    #[inline(never)]
+    fn take_any(
         &mut self,
         step: StepRef,
+        end: usize,
+        at: (KeyId, usize),
+        cache: &Cache,
+    ) -> Option<()> {
+        self.take(step, step.op(), end, at, cache)
+    }
+
+    /// Locks and runs a step that ends at this offset, unless it depends on an earlier write by more than a sum.
+    #[inline(always)]
+    fn take(
+        &mut self,
+        step: StepRef,
+        op: OpRef,
         end: usize,
         (id, place): (KeyId, usize),
         cache: &Cache,
     ) -> Option<()> {
-        let (view, op) = (View { key: &cache[id], overlay: None }, step.op());
+        self.requests[place].include((step, op));
+        if self.fault.is_some() {
+            return Some(());
+        }
+        let view = View { key: &cache[id], overlay: None };
         self.note_expiries(step, op, id, cache);
         let (edit, mut output) = (&mut self.edits[place], Ok(OutputRef::Nil));
         match (op, *edit) {

@@ -2,11 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_model::{
-    Instant, Threshold, Timestamp,
-    rows::Changes,
-    step::{Steps, TestRef},
-};
+use tallyport_model::{Instant, Threshold, Timestamp, rows::Changes, step::Steps};
 
 use super::*;
 use crate::{
