@@ -31,7 +31,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
 | [write-path](decisions/write-path.md) | Where a write spends its time, what each change to that gained, and what gave nothing. |
-| [shard-data-path](decisions/shard-data-path.md) | How a leader runs a request from its record, when it makes a job of it, and what a trade still costs there. |
+| [shard-data-path](decisions/shard-data-path.md) | How a leader runs a request from its record, what it does for each turn and batch, and what a trade still costs there. |
 | [waiting-for-memory](decisions/waiting-for-memory.md) | What prefetching gained, why encoding envelopes between workers did not, and the profile that is left. |
 | [core-instructions](decisions/core-instructions.md) | Counting what the core executes for a trade, and prototypes of shared Raft messages, steps encoded once, arrays of resolutions and reused buffers. |
 | [frames](decisions/frames.md) | One frame for each pair of workers and turn, records that are read in place, and one turn for the server and the simulator. |
