@@ -447,8 +447,11 @@ impl Leader {
 
     /// Every batch up to this one can be read from the engine.
     pub fn stored(&mut self, batch: u64) {
-        self.stir();
-        self.cache.note_stored(BatchId(self.outbox.inherited().0 + batch));
+        let batch = BatchId(self.outbox.inherited().0 + batch);
+        if batch != self.cache.stored() {
+            self.stir();
+        }
+        self.cache.note_stored(batch);
         self.history.pages.note_stored(self.cache.stored());
         self.repeated_names.note_stored(self.cache.stored());
     }

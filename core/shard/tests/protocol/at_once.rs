@@ -151,3 +151,16 @@ fn a_plain_write_ends_a_lifetime_and_an_add_does_not() {
     assert_eq!(harness.run("SET b 1"), "ok");
     assert_eq!(harness.run("TTL b"), lasting);
 }
+
+#[test]
+fn an_idle_leader_has_a_deadline_as_soon_as_it_has_an_intent() {
+    let mut harness = Harness::new();
+    harness.pass(6000);
+    assert_eq!(harness.shard('b').leader.deadline(), None);
+    harness.shard('b').stalls.log = true;
+    let transfer = harness.send(TRANSFER);
+    assert_eq!(harness.report('b').open_intents, 1);
+    assert!(harness.shard('b').leader.deadline().is_some());
+    harness.shard('b').stalls.log = false;
+    assert_eq!(harness.wait(transfer), "ok");
+}

@@ -22,15 +22,29 @@ pub struct Undoing<'a>(pub &'a mut UndoLog, pub KeyId);
 impl Key {
     /// The key as it was at `at`, unless that is too long ago.
     pub fn rewind(&self, at: Timestamp, undo_log: &UndoLog, cost: &Cost) -> Option<Overlay> {
-        let mut overlay = Overlay::of(self);
+        // A hot counter has very many adds in a row, which are undone as one.
+        let (mut overlay, mut added) = (Overlay::of(self), None::<i64>);
+        let undo_adds = |overlay: &mut Overlay, added: Option<i64>| {
+            added
+                .into_iter()
+                .for_each(|amount| overlay.undo(self, &Undo::Added { field: None, amount }))
+        };
         for past in undo_log.walk((self.past, self.version), at) {
             // mutant: history_ends
             let past = past?;
             cost.charge(1, past.undo.bytes());
-            if past.at > at {
-                overlay.undo(self, &past.undo);
+            match *past.undo {
+                _ if past.at <= at => {}
+                Undo::Added { field: None, amount } => {
+                    added = Some(added.unwrap_or(0).wrapping_add(amount))
+                }
+                ref undo => {
+                    undo_adds(&mut overlay, added.take());
+                    overlay.undo(self, undo);
+                }
             }
         }
+        undo_adds(&mut overlay, added);
         Some(overlay)
     }
 

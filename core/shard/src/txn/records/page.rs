@@ -408,6 +408,17 @@ mod tests {
     }
 
     #[test]
+    fn a_page_that_stays_keeps_no_room_for_a_burst_that_has_gone() {
+        let mut pages = Pages::default();
+        for number in 0..5000 {
+            pages.insert(attempt(number, 1), None, 0);
+            pages.close(Instant(0));
+        }
+        (1..5000).for_each(|number| pages.remove(pages.place_of(number).unwrap()));
+        assert!(pages.entries.capacity() < 1000 && pages.find(attempt(0, 1), None).is_some());
+    }
+
+    #[test]
     fn only_the_last_participant_ends_a_commit() {
         for count in [1, FEW as u16, FEW as u16 + 1, 100] {
             let relay = Relay { keeper: Slot(0), participants: (0..count).map(Slot).collect() };
