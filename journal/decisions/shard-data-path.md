@@ -56,6 +56,8 @@ Several changes were measured in one build, so these are the functions that each
 | Looking at the voters only when an answer waits for them | 1,046 | 337 |
 | The deadline (kept, it takes about 80 with 18 shards, besides what is inlined) | 7,714 | 5,385 |
 
+When every purchase takes from one counter, a purchase costs that counter's shard about 8,000 instructions to prepare, publish and resolve. Its lock is inflated, and its trees take about 1,200 of those.
+
 History costs 6,500 more. It was not measured before it was encoded from borrowed parts. Asking the witnesses about a date once in a turn, and not for each record, took off 1,800 of it.
 
 ## Wrong guesses
@@ -87,4 +89,4 @@ History costs 6,500 more. It was not measured before it was encoded from borrowe
 ## How it was tested
 
 One test runs 40,000 random requests both as edits and on overlays, and compares their answers, locks, rows and old versions. Everything that is encoded by hand is compared with what serde writes.
-Each new rule has a mutant in [`shard-at-once.toml`](../../scripts/mutants.d/shard-at-once.toml). Older mutants that were edited to fit code that had moved apply, but **were not run again**.
+Each new rule has a mutant in [`shard-at-once.toml`](../../scripts/mutants.d/shard-at-once.toml). Each was caught by its test, in a build that switched them on at run time. Most of the older mutants that were edited to fit code that had moved **were not run again**.
