@@ -12,7 +12,7 @@ pub struct WorkerActivity {
     cpu_nanos: AtomicU64,
     /// Whether each worker has a core to itself, and enough work to be worth polling for.
     pub may_poll: AtomicBool,
-    /// Whether the clients send less when the workers pause.
+    /// Whether the clients may send less when the workers pause.
     pub callers_wait: AtomicBool,
     /// Whether a worker has found the engine lagging since the monitor last looked.
     pub engine_lags: AtomicBool,
@@ -26,7 +26,7 @@ impl WorkerActivity {
             working_nanos: 0.into(),
             cpu_nanos: 0.into(),
             may_poll: false.into(),
-            callers_wait: false.into(),
+            callers_wait: true.into(),
             engine_lags: false.into(),
         }
     }

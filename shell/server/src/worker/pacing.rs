@@ -25,17 +25,17 @@ const SHORT_INTERVAL: Duration = Duration::from_micros(100);
 /// A worker is busy while one such interval brings it at least this many sockets and pieces of mail.
 const BUSY_INPUTS: u32 = 4;
 /// Beyond so many peers, the long interval is this much for each, up to a limit. A message waits half of
-/// it at each node that it reaches. A read reaches three or four and a trade about twelve, so the limit is
-/// what leaves the slowest 1% of them within 5 and 25 ms.
+/// it at each node that it reaches, and a trade reaches about twelve. The limit is what leaves the slowest 1%
+/// of trades within 25 ms on one machine, and within 50 ms across a grid of machines 2 ms apart.
 pub const FEW_PEERS: usize = 2;
-const INTERVAL_PER_PEER: Duration = Duration::from_micros(120);
-const LONGEST_INTERVAL: Duration = Duration::from_micros(1300);
+const INTERVAL_PER_PEER: Duration = Duration::from_micros(130);
+const LONGEST_INTERVAL: Duration = Duration::from_micros(1400);
 /// It is taken up once it would gather this many messages, and kept while it gathers the second number.
 const GATHERED: (u32, u32) = (3, 2);
 /// After it has gathered too little, it is left alone for this many samples, which double with each failure in a row.
 const RESTS: (u32, u32) = (2, 64);
 /// Syncs are this many long intervals apart.
-const TURNS_PER_SYNC: u32 = 2;
+const TURNS_PER_SYNC: u32 = 3;
 /// How often the pacer decides how long to pause.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// A shorter sleep would cost more than the wake-up that it might save.
@@ -223,9 +223,9 @@ mod tests {
             |(peers, messages)| (interval_among(peers, messages).as_secs_f64() * 1e6).round();
         assert_eq!(
             [(2, 1000), (10, 1), (10, 10), (10, 18), (10, 1000)].map(micros),
-            [0., 0., 1200., 1200., 1200.]
+            [0., 0., 1300., 1300., 1300.]
         );
-        assert_eq!([(400, 2), (400, 5), (400, 1000)].map(micros), [0., 1300., 1300.]);
+        assert_eq!([(400, 2), (400, 5), (400, 1000)].map(micros), [0., 1400., 1400.]);
     }
 
     #[test]
