@@ -21,6 +21,7 @@ use crate::{
 pub(crate) struct Pace {
     pub least_gap: Duration,
     pub longest_gap: Duration,
+    pub pause: Duration,
     /// The queues that its links meet. A full network is written less often by that much.
     pub queueing: Duration,
     /// How much longer than usual a reply may take, because the whole cluster is late.
@@ -123,7 +124,7 @@ impl Echo {
 
     /// From when frames may be written.
     pub fn next_write(&self, has_raft: bool, pace: &Pace) -> Instant {
-        let mut gap = self.round_trip.longest_gap().min(pace.longest_gap + pace.queueing);
+        let mut gap = self.round_trip.longest_gap(pace.pause).min(pace.longest_gap + pace.queueing);
         // mutant: grid_echo
         if self.has_turn {
             gap = Duration::ZERO;

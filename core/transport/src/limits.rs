@@ -15,6 +15,9 @@ pub struct Settings {
     /// The least time between two writes of a link is this, times the node's fixed links up to
     /// twenty. So a node with few links hardly waits.
     pub gap_per_link: Duration,
+    /// How long the nodes may leave a packet unread on purpose. That much of a round trip is no sign of a
+    /// full network, so it does not lengthen the wait for an answer.
+    pub pause: Duration,
     /// How much may wait on each link. Control messages, small frames and large ones are counted apart.
     pub queues: QueueLimits,
     /// For the huge pages of history and the pages of backups that wait on all links.
@@ -27,6 +30,7 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             gap_per_link: Duration::from_micros(25),
+            pause: Duration::ZERO,
             queues: QueueLimits::SERVER,
             page_budget: Budget::new(1 << 30),
             piece_budget: Budget::new(1 << 30),

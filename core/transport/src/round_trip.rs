@@ -73,8 +73,8 @@ impl RoundTrip {
     }
 
     /// How long a write waits for the answer to the last, if its node allows that long.
-    pub fn longest_gap(&self) -> Duration {
-        self.usual * 2
+    pub fn longest_gap(&self, pause: Duration) -> Duration {
+        self.usual.saturating_sub(pause).max(self.distance().min(self.usual)) * 2
     }
 
     /// After this long without an answer, the peer is passed over as a relay.
@@ -99,4 +99,15 @@ impl RoundTrip {
     fn timeout(&self) -> Duration {
         self.usual + self.deviation * 4
     }
+}
+
+#[test]
+fn a_peers_pause_does_not_lengthen_the_wait_for_its_answer_but_a_queue_does() {
+    let gaps = [50, 1000, 9400].map(|micros| {
+        let usual = Duration::from_micros(micros);
+        let least = [Duration::from_micros(50); 2];
+        let round_trip = RoundTrip { usual, least, ..RoundTrip::UNKNOWN };
+        round_trip.longest_gap(Duration::from_micros(1400)).as_micros()
+    });
+    assert_eq!(gaps, [100, 100, 16_000]);
 }

@@ -257,6 +257,7 @@ impl Transport {
         self.news.forget(|node| old.contains(node) && !self.layout.contains(node));
         let paced = neighbours.len().min(PACED_LINKS) as u32;
         self.pace.least_gap = self.settings.gap_per_link * paced;
+        self.pace.pause = self.settings.pause;
         self.pace.longest_gap = LONGEST_GAP.min(LONGEST_GAP_PER_LINK * paced);
         (self.routes, self.chores_at) = (None, now);
     }

@@ -36,6 +36,7 @@ use crate::{
     mailbox::{MAIL, Mailbox},
     resources::memory::Shares,
     system,
+    worker::pacing::LONGEST_INTERVAL,
 };
 
 const WORKERS_PER_PLANE: u16 = 6;
@@ -126,6 +127,7 @@ impl Network {
     ) -> io::Result<Network> {
         let count = planes_for(config.threads);
         let mut settings = Settings {
+            pause: LONGEST_INTERVAL,
             page_budget: Budget::new(Shares::of(config.memory).clients),
             piece_budget: receive_budget(config.memory),
             ..Settings::default()

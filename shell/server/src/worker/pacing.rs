@@ -29,7 +29,7 @@ const BUSY_INPUTS: u32 = 4;
 /// of trades within 25 ms on one machine, and within 50 ms across a grid of machines 2 ms apart.
 pub const FEW_PEERS: usize = 2;
 const INTERVAL_PER_PEER: Duration = Duration::from_micros(130);
-const LONGEST_INTERVAL: Duration = Duration::from_micros(1400);
+pub const LONGEST_INTERVAL: Duration = Duration::from_micros(1400);
 /// It is taken up once it would gather this many messages, and kept while it gathers the second number.
 const GATHERED: (u32, u32) = (3, 2);
 /// After it has gathered too little, it is left alone for this many samples, which double with each failure in a row.
