@@ -433,7 +433,10 @@ impl Worker {
             LinkNews::Lateness(lateness) => ctx.router.lateness = lateness,
             // Its neighbours will not take this node for slow because that fills its link.
             LinkNews::SentBulk => ctx.metrics_sampler.note_bulk_transfer(now),
-            LinkNews::Broken { .. } | LinkNews::Mended(_) | LinkNews::Lost(_) => {
+            LinkNews::Broken { .. }
+            | LinkNews::OneSided(..)
+            | LinkNews::Mended(_)
+            | LinkNews::Lost(_) => {
                 if let Some(supervisor) = &mut ctx.supervisor {
                     supervisor.note_links(news, &mut ctx.router);
                 }

@@ -55,6 +55,9 @@ pub enum LinkNews {
     Mended(NodeId),
     /// The peer of a broken link is no longer heard through others either.
     Lost(NodeId),
+    /// Whether this node fails to dial a peer that has dialled it. Their link then works, but only that peer
+    /// could make it again. The transport's owner finds this out, and not the transport.
+    OneSided(NodeId, bool),
     /// Replaces the last. It is told ten times a second while round trips are late, and for a while after.
     Lateness(Lateness),
     /// Part of a [bulk](tallyport_model::frame::Frame::is_bulk) frame has just been written.

@@ -15,11 +15,13 @@ pub(crate) struct LinkKeeper {
     map: Option<Arc<ShardMap>>,
     members: Vec<Member>,
     broken: BTreeSet<NodeId>,
+    one_sided: BTreeSet<NodeId>,
 }
 
 impl LinkKeeper {
     pub fn new(forced_cells: Option<u16>) -> LinkKeeper {
-        LinkKeeper { forced_cells, map: None, members: Vec::new(), broken: BTreeSet::new() }
+        let (map, members, broken, one_sided) = Default::default();
+        LinkKeeper { forced_cells, map, members, broken, one_sided }
     }
 
     /// Returns an order if the map changes the layout. A map may be saved after a later one has been heard of.
@@ -53,13 +55,17 @@ impl LinkKeeper {
                 self.broken.remove(&peer);
                 None
             }
+            LinkNews::OneSided(peer, is_so) => {
+                _ = if is_so { self.one_sided.insert(peer) } else { self.one_sided.remove(&peer) };
+                None
+            }
             LinkNews::Exited(_) | LinkNews::Lateness(_) | LinkNews::SentBulk => None,
         }
     }
 
-    /// The neighbours that are up, but can be reached only through others.
+    /// The neighbours that are up, but can be reached only through others, or cannot be dialled.
     pub fn broken_links(&self) -> Vec<NodeId> {
-        self.broken.iter().copied().collect()
+        self.broken.union(&self.one_sided).copied().collect()
     }
 
     /// A zone's number is its rank by name, since only their order matters.

@@ -18,6 +18,8 @@ use crate::net::socket::Socket;
 pub enum Target {
     /// For a link.
     Node(NodeId),
+    /// Only to see that it can be dialled. The connection is greeted as one for letters.
+    Back(NodeId),
     /// For letters to whoever is there.
     Address(String),
 }
@@ -41,6 +43,8 @@ pub struct Connection {
     pub peer: Option<NodeId>,
     pub address: String,
     pub carries_letters: bool,
+    /// For a link that the peer dialled, whether this node has since dialled that peer too.
+    pub is_dialled_back: bool,
     pub opened_at: Instant,
     /// When another connection took its place as a link. All that it reads is then ignored.
     pub displaced_at: Option<Instant>,
@@ -66,8 +70,12 @@ impl Connection {
         book: &AddressBook,
         now: Instant,
     ) -> Connection {
-        let to = if let Target::Node(node) = target { Some(node) } else { None };
-        let connection = Connection::new(to, address, to.and(Some(plane)), book, now);
+        let (to, plane) = match target {
+            Target::Node(node) => (Some(node), Some(plane)),
+            Target::Back(node) => (Some(node), None),
+            Target::Address(_) => (None, None),
+        };
+        let connection = Connection::new(to, address, plane, book, now);
         Connection { dialled: Some(target), ..connection }
     }
 
@@ -92,6 +100,7 @@ impl Connection {
             peer: None,
             address,
             carries_letters: plane.is_none(),
+            is_dialled_back: false,
             opened_at: now,
             displaced_at: None,
             used_at: now,

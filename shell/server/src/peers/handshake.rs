@@ -174,6 +174,12 @@ impl AddressBook {
         Some(addresses.get(&peer)?.current.clone()).filter(|address| !address.is_empty())
     }
 
+    /// Whether a map has named the peer.
+    pub fn is_listed(&self, peer: NodeId) -> bool {
+        let addresses = self.addresses.read().expect("a panic stops the node");
+        addresses.get(&peer).is_some_and(|known| known.listed.is_some())
+    }
+
     /// Takes an address from the shard map.
     pub fn learn(&self, peer: NodeId, address: &str) {
         self.update(peer, |known| {

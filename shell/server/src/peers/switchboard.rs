@@ -77,6 +77,8 @@ struct Sockets {
     /// The dials of links that have yet to be answered, and the connections on which letters are sent.
     dials: HashMap<Target, usize>,
     failures: HashMap<Target, Failures>,
+    /// The members that have yet to be dialled back, and whether the workers know that this fails.
+    undialled: HashMap<NodeId, bool>,
     /// Names being looked up, by one thread each.
     resolving: Vec<String>,
     to_read: Vec<usize>,
@@ -101,6 +103,7 @@ impl Switchboard {
             links: HashMap::default(),
             dials: HashMap::default(),
             failures: HashMap::default(),
+            undialled: HashMap::default(),
             resolving: Vec::new(),
             to_read: Vec::new(),
             to_flush: Vec::new(),
@@ -138,6 +141,9 @@ impl Switchboard {
         }
         sockets.list_to_read(key);
         if !sockets.connections[key].carries_letters {
+            if sockets.plane == 0 && sockets.book.is_listed(from) {
+                sockets.undialled.entry(from).or_default();
+            }
             match self.transport.link_up(from, Dialler::Peer, now) {
                 true => sockets.adopt(from, key, now),
                 false => self.close(key, LinkError::Superfluous, now),
@@ -290,8 +296,8 @@ impl Switchboard {
             Target::Node(peer) if sockets.links.contains_key(&peer) => return,
             Target::Node(peer) if error.is_refusal() => self.transport.link_refused(peer, now),
             Target::Node(peer) => self.transport.link_down(peer, now),
-            Target::Address(_) if connection.peer.is_some() => return,
-            Target::Address(_) => {}
+            _ if connection.peer.is_some() => return,
+            _ => {}
         }
         sockets.note_failure(&connection, &error, now);
     }
@@ -300,6 +306,7 @@ impl Switchboard {
     fn check(&mut self, now: Instant, out: &mut impl FnMut(Output)) {
         self.next_check = now + CHECK_INTERVAL;
         self.sockets.forget_failures(now);
+        self.dial_back(now, out);
         let mut packets = Vec::new();
         for key in 0..self.sockets.connections.capacity() {
             let Some(connection) = self.sockets.connections.get_mut(key) else { continue };
@@ -310,6 +317,7 @@ impl Switchboard {
             }
             let has_ended = match (connection.peer, &connection.dialled) {
                 (None, _) => age >= DIAL_TIMEOUT,
+                (_, Some(Target::Back(_))) => true,
                 _ if !connection.carries_letters => {
                     connection.displaced_at.is_some_and(|since| now - since >= DIAL_TIMEOUT)
                 }
@@ -350,6 +358,9 @@ impl Sockets {
         if let Target::Node(_) = target {
             self.dials.remove(&target);
             self.adopt(peer, key, now);
+        }
+        if let (Target::Back(_), Some(&link)) = (&target, self.links.get(&peer)) {
+            self.connections[link].is_dialled_back = true;
         }
         self.note_success(&target, key);
     }

@@ -300,6 +300,27 @@ fn a_silent_peer_is_given_up_within_two_seconds() {
 }
 
 #[test]
+fn a_peer_that_can_dial_but_cannot_be_dialled_is_news_until_it_can() {
+    let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
+    b.address_book.learn(NodeId(1), &a.address());
+    a.learn(2, &b.address());
+    a.send(2, 0);
+    run_until(&mut a, &mut b, |_, b| b.received == [0]);
+    for (address, is_one_sided) in [("127.0.0.1:1".into(), true), (a.address(), false)] {
+        b.address_book.learn(NodeId(1), &address);
+        let news = LinkNews::OneSided(NodeId(1), is_one_sided);
+        let is_told = (0..30_000).any(|_| {
+            for end in [&mut a, &mut b] {
+                end.now = end.now + Duration::from_millis(2);
+                end.turn();
+            }
+            b.news.contains(&news)
+        });
+        assert!(is_told, "{news:?}");
+    }
+}
+
+#[test]
 fn only_the_first_refused_dial_is_news() {
     let mut a = End::new(1, 7);
     a.learn(2, "127.0.0.1:1");

@@ -5,8 +5,9 @@ use std::{io, net::SocketAddr, time::Duration};
 use mio::{Token, net::TcpStream};
 use tallyport_model::Instant;
 use tallyport_tls::NodeTls;
+use tallyport_transport::LinkNews;
 
-use super::{Sockets, Switchboard};
+use super::{Output, Sockets, Switchboard};
 use crate::{
     net::socket::Socket,
     peers::{
@@ -16,7 +17,7 @@ use crate::{
     },
 };
 
-/// The least and the most time between two dials for letters. The transport spaces its own.
+/// The least and the most time between two dials that are not for links. The transport spaces those.
 const REDIAL_GAP: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(500));
 /// Dials that have failed for this long are logged, once.
 const WARNING_DELAY: Duration = Duration::from_millis(500);
@@ -56,9 +57,35 @@ impl Switchboard {
         }
     }
 
+    /// Dials each member whose own dial made its link, until that has succeeded once. Otherwise a firewall
+    /// that lets only one of two nodes dial would go unnoticed.
+    pub(super) fn dial_back(&mut self, now: Instant, out: &mut impl FnMut(Output)) {
+        for (peer, was_told) in std::mem::take(&mut self.sockets.undialled) {
+            let (sockets, target) = (&mut self.sockets, Target::Back(peer));
+            let link = sockets.links.get(&peer).map(|&key| &sockets.connections[key]);
+            let is_open = link.is_some_and(|link| link.dialled.is_none() && !link.is_dialled_back);
+            let has_failed =
+                is_open && sockets.failures.get(&target).is_some_and(|it| it.is_logged);
+            if has_failed != was_told {
+                out(Output::News(LinkNews::OneSided(peer, has_failed)));
+            }
+            if !is_open {
+                sockets.failures.remove(&target);
+                continue;
+            }
+            sockets.undialled.insert(peer, has_failed);
+            if !sockets.dials.contains_key(&target)
+                && sockets.may_redial(&target, now)
+                && let Some(address) = sockets.book.address_of(peer)
+            {
+                self.dial(target, address, now);
+            }
+        }
+    }
+
     pub(super) fn dial(&mut self, target: Target, address: String, now: Instant) {
         let Sockets { plane, book, connections, dials, .. } = &mut self.sockets;
-        let last_found = book.names.get(&address).filter(|_| matches!(target, Target::Node(_)));
+        let last_found = book.names.get(&address).filter(|_| !matches!(target, Target::Address(_)));
         let key = connections.insert(Connection::dial(
             target.clone(),
             address.clone(),
