@@ -36,7 +36,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [core-instructions](decisions/core-instructions.md) | Counting what the core executes for a trade, and prototypes of shared Raft messages, steps encoded once, arrays of resolutions and reused buffers. |
 | [frames](decisions/frames.md) | One frame for each pair of workers and turn, records that are read in place, and one turn for the server and the simulator. |
 | [turn cost](decisions/turn-cost.md) | What an entry, a frame and a turn cost on three nodes and in a fleet, and a Raft of our own in place of raft-rs. |
-| [light-load](decisions/light-load.md) | Spacing turns and syncs on a lightly loaded node, and why packets and threads still cost most. |
+| [light-load](decisions/light-load.md) | One thread for a lightly loaded node, the spacing of its turns and syncs, and sparing callers that await their answers. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [coordinator-data-path](decisions/coordinator-data-path.md) | Flat parts, IDs that are their own index, quiet calls, seats for simple reads, and one cache line for a route. |
 | [read-batches](decisions/read-batches.md) | A turn's simple reads share one message for each shard, and only one that meets trouble gets a task. |

@@ -46,7 +46,16 @@ The cost grows with the cluster. On three cores of a busy machine, 72 nodes made
 | neighbours only | 6,226 | 7,178 | 1,266 |
 | every node | 8,060 | 11,681 | 12,813 |
 
-Larger clusters were not measured. At 400 nodes a sync would carry 7.6 KB of counts, a frame up to about 1 KB, and each link would keep about 9 KB in memory. A node that starts without evidence dials every member.
+At 400 nodes a sync so carried 7.6 KB of counts, and a frame up to about 1 KB. On 40 machines the links' part took 1.7% of the processor time at 1,500 trades a second each, and 0.9% at 7,500.
+The same counts are now encoded more densely, so no rule has changed. The figures for 400 nodes are from unit tests.
+
+| | before | now | among 400 nodes |
+|---|---|---|---|
+| a packet | two bytes for each count that has risen | every slot's rise, in as many bits as the largest of its 32 needs | from 800 bytes to 116, if each has risen by up to three |
+| a sync | every ID and count | a byte or two for each rise since the counts were last written in full | from 7,600 bytes to under 800 |
+
+The counts are written in full again once the rises' extra bytes would have paid for that. Both parts still take time for each member, in every packet and every sync.
+One scalar time in place of the vector was argued. A node could not tell from it whether another had been idle or had lost writes.
 
 ## What it leaves
 
