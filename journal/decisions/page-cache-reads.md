@@ -1,6 +1,6 @@
 # A worker reads what the kernel has cached
 
-**Conclusion.** A worker that misses a key reads RocksDB's tables itself, as long as every page that it needs is in the kernel's cache. Only a read that needs the device, or a large value, goes to a reader thread. With [leaves](leaves.md#on-a-cluster), that took the readers' time for a trade from about 100 µs to none, and the workers' did not rise. Searching RocksDB is still a third of a trade when wallets do not fit.
+**Conclusion.** A worker that misses a key reads RocksDB's tables itself, as long as every page that it needs is in the kernel's cache. Only a read that needs the device, or a large value, goes to a reader thread. With [leaves](leaves.md#on-a-cluster), that took the readers' time for a trade from about 100 µs to none, and the workers' did not rise. **The ceiling when wallets do not fit is only 1.41 times that of `b6749427`, where 2.5 was required.** That is one quiet pair of runs, of 11,375 and 16,025 trades a second, with 400,000 players and `--memory 384MiB`.
 
 ## The problem
 
@@ -19,6 +19,23 @@ RocksDB already had [a file system of ours](../../shell/storage/src/engine/files
 A kernel before 6.5 lacks the first call, and makes only the second. A file system that lacks the second, such as tmpfs, sends every miss to a reader, as before.
 
 Receipts are left out, since their blocks may be compressed. Indexes of keys are searched by interpolation, since keys lie where their names hash to. That was not measured apart.
+
+## Where the time goes now
+
+This is a flat profile of one node on busy cores, with 200,000 players and `--memory 288MiB`. A trade and its reads took 366 µs and made about eleven lookups. The leaders' caches had 23 MiB.
+
+| | share of the node |
+|---|--:|
+| the worker: RocksDB's searches | 24% |
+| the stage, and merging leaves | 2% |
+| copying, comparing and allocating, some of which is for those | 11% |
+| the shard | 11% |
+| the kernel | 8% |
+| the rest | 22% |
+| the log | 10% |
+| the engine's threads | 11% |
+
+So even free lookups would not reach 2.5 by themselves.
 
 ## Wrong guesses
 

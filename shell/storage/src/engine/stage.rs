@@ -5,7 +5,7 @@
 //! atomic write, so RocksDB is always at the end of some checkpoint. A crash loses the stages, as
 //! it does RocksDB's own write buffers.
 //!
-//! Nobody reads a follower's rows, so its checkpoints are only gathered, and are sorted many at a time.
+//! Nobody reads a follower's rows, so its small checkpoints are only gathered, and are sorted many at a time.
 //! The first reader to come sorts what is left. See journal/decisions/unsorted-checkpoints.md.
 
 use std::{
