@@ -3,7 +3,7 @@
 //! A change goes to its leaf as a merge operand, so a write reads no leaf, and the log still carries
 //! single fields. journal/decisions/leaves.md has the measurements.
 //!
-//! - A leaf holds some [packed](tallyport_model::rows::packed) fields of one collection. An empty leaf is
+//! - A leaf holds some [packed] fields of one collection. An empty leaf is
 //!   the same as none.
 //! - A small collection is one *whole* leaf. **If that exists, the collection has no field elsewhere.**
 //! - A large one is *divided*. Each leaf has the name of the last field that it may hold, but for the
