@@ -62,7 +62,7 @@ Storms still lose, delay and repeat single messages, above the transport. A link
 - **Routing by one's own map alone.** With 9 new nodes, 12 that changed cells and only some nodes told, frames took all eight hops. Using the links that only the peer keeps left 6 of 741,000 frames lost, over 36 seeds. Going on using and reporting former links for 30 s left none lost, though 2 took eight hops.
 - **Keeping to a link until it is dead.** That is 1.75 s, where the link monitor had a relay in 0.3 s, which was before any election. Hence the links in doubt.
 - **Strict turns.** With round trips of 20 ms, a heartbeat that was still unanswered held up a lone request. A snapshot took 2.5 round trips where the limit is 2.4, so a quiet link now writes out of turn.
-- **Writes out of turn in a full network.** Forty a second on each link were enough to keep it full. Among 24 nodes, 15,000 packets a second then served 320 requests, of a capacity of 920.
+- **Writes out of turn in a full network.** Forty a second on each link were enough to keep it full. Among 24 nodes, 15,000 packets a second then served 320 requests, of a capacity of 920. Without them, a surge is served at 1,350 to 1,600 a second.
 - **A window of at least 32 KB.** At 400 KB a second, a small commit beside a large entry took over 300 ms. It takes less with 16 KB.
 - **Telling a queue from a detour by the smoothed deviation.** That fades with samples, and a congestion window leaves few. After every link had lengthened by 50 ms, 104 of 1,000 requests a second were served. Comparing samples that are 0.2 s apart serves over 900.
 - **An extra link that only one end reported.** Two of the first 600 seeds found it. A node whose fixed links had all broken still had a former link, thought that it had a majority, and made no bridge. The other end had restarted and knew nothing of that link, so nobody had a way back. Each packet now says whether its sender counts on the link.
@@ -82,4 +82,3 @@ The new timing also exposed a fault of replication. A transferee whose syncs too
 1. Run 400 machines, and settle the size at which the grid begins. The mesh is quicker wherever packets are free.
 2. A relay still copies each frame into a buffer of its own, only to read its route. It could read the route in the packet.
 3. `patience` remains for reports, leader pings and questions about the time. With few links and the grace, it may not be needed.
-4. A node counts as weak only once the slow-node detector says so. The planner's measure of waits would know sooner.
