@@ -38,6 +38,9 @@ Each write also built the replica's whole record, only to save the commit index.
 The risk is that of new code for elections and commits. So the rules were kept as they were, down to the answers to stale messages, and the existing scenarios ran unchanged.
 Sixteen of those failed at first, all for one reason: raft-rs keeps a `Progress` for the leader itself, and one check of membership had relied on it. Each rule now has a short test and a mutant, in `scripts/mutants.d/raft.toml`.
 
+`faults_cost_only_time` was also run on 700 seeds beyond its own 40, with each Raft. Three failed with each, and all six alike: a replica reboots during a joint change that makes it the only voter.
+It rightly waits for an operator, but the test's operator trusts only a replica whose change has ended. Seed 44 shows it. The searches among clones passed on three further seeds.
+
 ## Records, frames and visits
 
 - Flat records are put in order by counting, as eight-byte places, and each view is built where it stays. Raft's records are a wave too, so the replicas that a turn needs are fetched from memory together, before any is used.
