@@ -300,12 +300,10 @@ impl<S: Stream> Clients<S> {
         }
         let (id, call) = polled?;
         let connection = &mut self.connections[key];
-        let ticket = self.calls.begin(Some(Caller {
-            key,
-            seat: connection.seat,
-            id,
-            read_at: connection.session.read_at(),
-        }));
+        // A command that blocks waits by its client's wish, which is no latency of the node's.
+        let is_blocked = connection.session.blocked_command().is_some();
+        let read_at = if is_blocked { now } else { connection.session.read_at() };
+        let ticket = self.calls.begin(Some(Caller { key, seat: connection.seat, id, read_at }));
         connection.calls += 1;
         connection.has_published |= matches!(&call, Call::Request(it) if Worker::may_publish(it));
         if matches!(call, Call::Request(_) | Call::EditUsers(..) | Call::Admin { .. }) {
