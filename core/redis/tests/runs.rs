@@ -75,6 +75,16 @@ fn the_commands_of_one_read_make_one_run() {
     assert_eq!(observe(&[input.as_bytes()], 0, true).1, 6);
 }
 
+#[test]
+fn no_write_without_an_id_starts_from_a_stale_read() {
+    let input = COMMANDS[..7].iter().map(|it| encode(it)).collect::<String>();
+    for takes_runs in [false, true] {
+        let seen = observe(&[input.as_bytes()], 1, takes_runs).0.concat();
+        assert_eq!(seen.matches("while the node stood still").count().min(2), 2, "{seen}");
+        assert!(!seen.contains("idempotency_key: None"), "{seen}");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::with_cases(2000) })]
 
