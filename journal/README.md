@@ -10,7 +10,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [timestamps](decisions/timestamps.md) | Snapshots with no oracle and no trust in clocks. |
 | [fast-reads](decisions/fast-reads.md) | Rounds, leases and leader acks, and a shortcut that went too far. |
 | [cpu-per-trade](decisions/cpu-per-trade.md) | Where the CPU went, and each try at getting it back. |
-| [flat-steps](decisions/flat-steps.md) | Steps and outputs in one buffer, and sessions that compile a whole read at once. |
+| [flat-steps](decisions/flat-steps.md) | Steps and outputs in one buffer, sessions that compile a whole read at once, and users' priorities and rates. |
 | [cache-misses](decisions/cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
 | [release-comparison](decisions/release-comparison.md) | This release against the last in two comparisons, with each required ratio beside what was reached. Most were missed, and the best rate with `ASYNC` is not known. |
 | [cost-of-fixes](decisions/cost-of-fixes.md) | The fixes since 0.2.0 cost `peak` about 5% of its rate, and `market` nothing clear. |

@@ -1,7 +1,8 @@
 # Flat steps, and sessions that take a read at a time
 
-**Conclusion.** A request's steps and its outputs each lie in one buffer, which is checked once and read in place. A session checks its connection's state once for each read of the socket.
-With `ASYNC`, the sessions' part of a trade and its five reads fell from about 46,000 instructions and 1,360 instruction-cache misses to about 29,000 and 480. Ordered pipelines gained much less, and a lone command hardly anything.
+**Conclusion.** A request's steps and its outputs each lie in one buffer, which is checked once and read in place. A session checks its connection's state once for each read of the socket, and a lone command is a run of one.
+With `ASYNC`, the sessions' part of a trade and its five reads fell from about 46,000 instructions and 1,360 instruction-cache misses to 29,900 and 400, and then [to 20,900 and 210](#a-second-pass). The aim of 13,000 and 120 was missed.
+A pipelined `GET` costs its session two fifths of what it did at first. With stock clients, sessions are now about a twentieth of a node's time, and the whole node costs 0.74 to 0.94 of what `b6749427` did, which misses the aims of 0.6 and 0.65.
 
 ## The problem
 
@@ -79,10 +80,75 @@ The changed builds used the `quick` profile, and the machine was busy. The first
 A connection kept up to 32 KiB of buffers and about 5 KB of tables for ever. So 1,200 idle ones left a small node no room for a block, and 8,000 kept it over its budget, in which state every turn sorts all connections.
 One that has been quiet for a second now frees them. `tools/defects/idle_pool_refuses_blocks.py` and `idle_pool_slows_every_turn.py` guard that.
 
+## A second pass
+
+The changes were made together, and divided roughly by profiles. The figures are instructions for a trade and its five reads, in the `small` shape of `scripts/trade-cost`, with the library code that each part calls.
+
+| change | before | after |
+|---|--:|--:|
+| A ticket names its call's place, a response is not moved, a run names no activity, and a command is found in a plain array | 11,400 | 7,200 |
+| A keyword of `TXN` is found by comparing one number, a step's kind is known where it is written, and a slot's CRC takes eight bytes at a time | 7,300 | 5,600 |
+| A busy connection keeps its output's buffer, which it used to shrink and grow again in most turns | 1,650 | 0 |
+| Numbers are spelt without a call, and a hash's line breaks are written with the next head | 4,400 | 3,900 |
+| A length is read together with the line break before it, and may have three digits | 2,600 | 2,200 |
+| the rest | 2,550 | 2,000 |
+
+In the `sparse` shape, where a turn has half a trade, 35,500 instructions and 1,830 misses became 25,500 and 1,150. A last response no longer asks for another poll, and a flush reviews only a connection that is in some rare state.
+
+The next table is from `core/redis/examples/cost.rs`. It includes that program's answers, which take 40 to 1,500 instructions.
+
+| instructions for a command | before | after | what did most |
+|---|--:|--:|---|
+| `GET`, 16 pipelined | 3,420 | 1,940 | Steps lie in one queue, an entry has 184 bytes and no allocation, and keys are hashed only if a later command must look them up. |
+| `SET`, 16 pipelined | 3,530 | 2,030 | the same |
+| `GET` alone | 5,620 | 4,220 | It takes the way of a run. That program still polls twice, which a node does not. |
+| `TXN` of seven clauses, alone | 13,130 | 10,550 | the keywords and the steps |
+| a block of four with an ID | 19,400 | 16,710 | A block's commands form a run too. |
+
+Two more changes show only in the server, and were not counted by themselves.
+
+- **The slow log** copies up to 512 bytes of a request's steps into a place that its ticket names. A slow request's note changes places with the log's oldest, and its keys are picked out only by `SLOWLOG GET`. On a fleet most trades pass the threshold, so picking them for each slow request would have gained nothing there.
+- **A lifetime** that counts from now is compiled once, from a time that the table tells each session. If its command waits, the expiries in its steps are postponed. Compiling with no time at all was considered, but then every such step would be decoded and encoded again at its start.
+  A queued command whose node no longer knows the time is now refused, where it used to keep its old expiry.
+
+A lone command could have had a path of its own, and been put into the pipeline only when a second arrived. That would have written each rule of the pipeline twice, and was not built.
+
+### What went wrong
+
+- The test for a rare state left out a consumer that waits in `CHANGES ... BLOCK`, so it was never woken. Only a process test showed that.
+- The slot's CRC fell only from 126 instructions to 118. A tag is six bytes long, and finding its braces takes as much as summing it. Keys without tags should gain more, but were not counted.
+- Once a single poll went the way of a run, the test that compares the two could no longer see a stale write start. It now has a test of its own.
+- The simulator took a watched block's time from the session's question, which is no longer asked. It now takes it from the first request after the `WATCH`.
+
+### The whole node
+
+These compare `b6749427` with a `timing` build that also had the grid, the new Raft and the shard's shorter path. Three nodes of one worker shared three cores with the generator, on a machine with a load of 90. Each run was a closed loop of three seconds, so the figures are rough.
+The first two rows are `peak`, and the rest are from `scripts/shapes`. One further run of the third row, under `perf` and beside a build, cost 515.
+
+| traffic | µs of CPU, old to new, in three turns | median ratio |
+|---|---|--:|
+| 256 plain connections | 290 to 229, 384 to 236, 235 to 210 | 0.79 |
+| 512 callers with `--multiplex` | 274 to 208, 279 to 199, 277 to 255 | 0.76 |
+| `MULTI` with long keys, JSON and random IDs | 254 to 250, 284 to 267, 354 to 266 | 0.94 |
+| sets and expiries | 161 to 144, 167 to 125, 139 to 131 | 0.89 |
+| eight shards of large hashes | 533 to 538, 754 to 595, 615 to 440 | 0.79 |
+| pipelined `GET` | 3.4 to 1.9, 2.8 to 2.1, 2.6 to 2.2 | 0.74 |
+| pipelined `SET` | 35 to 26, 39 to 30, 34 to 26 | 0.78 |
+| pipelined `SET ... EX` | 49 to 87, 52 to 44, 51 to 37 | 0.85 |
+| pipelined `MULTI` | 164 to 157, 171 to 138, 181 to 153 | 0.85 |
+
+## Priorities and rates
+
+A user's two settings are stored as words among its passwords, since users lie inside maps, backups and the steps of scripts, and a new field would have needed a migration of each.
+A rate holds on each node by itself. A share of a cluster's rate would starve a job that uses one node, and counting across nodes would need messages. A user that has one takes no runs, so that the check is made in one place and costs nobody else anything.
+Commands over the rate are refused and not delayed, since a delay would break the promise of an answer within three seconds. Each worker counts its users in plain memory, and adds that to the node's totals ten times a second.
+
 ## What stands in the way
 
-- An ordered command still gets an entry of about 300 bytes and a buffer of its own, and is then copied into its batch. One entry for a whole run of plain commands, divided only if its batch fails, would remove about 1,300 of the 3,400 instructions, by estimate.
-- A lone command pays for two polls, which are 1,300 instructions, and each command of a block goes through all of `dispatch`.
-- A command that needs the time, as `SET ... EX` and a script do, is still compiled twice, into owned steps.
-- The slow log still notes every request's first keys when it starts. To do that only for slow ones, each part that can answer a request would have to give its keys back.
+- **With stock clients, the kernel and the log.** By `perf` on an earlier build, with plain connections, the kernel took 46% of the time, the log's thread 30% with its kernel time, and sessions 4%. A closed loop of few callers makes small turns, and each has its own syncs and wake-ups.
+- A pipelined `MULTI` across shards is a transaction of its own, and costs as much as a trade. Only a pressed pipeline merges such blocks.
+- The 20,900 instructions are flat. A trade's clauses take 3,400, and a run's loop 3,400, much of which moves a `Request` of 104 bytes. Writing a hash takes 2,800, parsing 2,200, and answering 2,000. The parser still fills a table of words, since every command's function takes one.
+- A connection takes 2,800 bytes, over which the fields that a request touches are scattered, and has up to eight small buffers. It is prefetched whole, but its buffers are not. A worker with thousands of connections would gain by lending them its own. The gauge has no such shape, so this was not measured.
+- `TTL`, a given time as in `EXPIREAT`, and scripts still ask for the time, and are compiled twice.
+- A block with an ID encodes its reply formats for its receipt and decodes them again for its reply, which takes 1,200 instructions.
 - While a node is shedding load, each `ASYNC` command is judged by itself, so there are no runs.

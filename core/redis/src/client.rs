@@ -92,7 +92,7 @@ pub struct Client {
     pub closing: bool,
     /// A call that the node has yet to collect.
     pub call: Option<Call>,
-    /// The time from which that call's [lifetimes](crate::plan::lifetimes) count, if they are to be postponed.
+    /// The time from which that call's [lifetimes] count, if they are to be postponed.
     pub origin: Option<UnixMillis>,
     /// Whether the request that is about to be made has lifetimes, and the time is no longer known.
     pub lacks_time: bool,
