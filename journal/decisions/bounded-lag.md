@@ -1,7 +1,7 @@
 # Bounding lag in a bulk load
 
 **Conclusion.** A load of 40 million players onto 40 machines failed four times, for four reasons that fed each other. The first layout was uneven, followers that fell behind all began copies at once, the log was copied while it was kept for them, and each slow spell cost three or four changes of leader.
-Each now has a bound. With one starved node of six, the largest log fell from 5.6 times its budget to 2.7, and the usual one from 3.5 to 1.5.
+Each now has a bound. With one starved node of six, the largest log fell from 5.6 times its budget to 2.7 and 3.4 in two runs, and the usual one from 3.5 to 1.5.
 
 ## How we knew
 
@@ -37,6 +37,7 @@ Six processes shared four cores of a busy machine, with logs of 96 MiB on tmpfs.
 |---|---|--:|--:|--:|
 | before | 330 to 457 | 538 | 319 | 26 |
 | after | 139 to 145 | 259 | 130 | 16 |
+| after, on a later build that finished the load in 47 s | 147 to 186, at 40 s | 326 | 250 | 11 |
 
 In the simulator's bulk load on nine uneven machines, 54 shards changed their leaders 12 times in two minutes, and 80 times without the rules for a bulk load.
 With the [later rules of relief](measured-room.md#what-stricter-tests-found) those were 14 and 81. The second fell to 47 once the busy shards of any slow node were loans, so that no move evens out the counts.

@@ -65,6 +65,8 @@ The test allows one and a half changes for each shard. Of the 64, about 36 come 
 In placement's scenarios, where a worker's wait follows a formula, half of all traffic goes to one node's shards at 70% load. The busiest worker that leads several shards ends at 87 to 133% of the mean.
 Among 27 nodes that took 21 moves of leaders and 6 copies, where the weights had made 31 copies.
 
+On nine real processes with a quiet core each, at 60% of their capacity, one was given 3 ms of each 10 and had no clients. From 5 s later the p99 was 29 ms against a calm 20, nothing failed, and four leaders moved. That is one run, from before weak nodes were named in the map.
+
 ## What went wrong
 
 - **A weak follower looks well.** It never reaches its quota, so no measure shows the weakness until it leads again. With a hold of 10 s its leaders came back, and the p99 was 80 to 400 ms. The hold is 30 s, and triples. A failed trial still costs about 3 s.
@@ -112,6 +114,6 @@ The shard map now lists the nodes most of whose workers have been emptied for we
 
 ## What is left, in order
 
-1. **Measure it** on quiet cores. The real waits of a calm cluster may call for another margin than 4 ms. The verdict of `scripts/growth crowd` holds only at a rate that makes workers queue.
+1. **Measure a weak node that has clients,** and one with a slow disk, on quiet cores. The real waits of a calm cluster may call for another margin than 4 ms. The verdict of `scripts/growth crowd` holds only at a rate that makes workers queue.
 2. **Bound a turn by time.** With cores ten times slower than real ones and an eighth of one, a simulated relay's turns took 430 ms, and a call went unanswered for 3 s.
 3. **One detector.** Once links report their own waits, the detector's causes can become one wait that is compared by the same rule, with its handover kept for a node that has all but stopped.

@@ -201,9 +201,11 @@ fn the_map_names_a_weak_node_while_it_is_held_back_and_has_work() {
     assert!(status.verdict.starts_with("DEGRADED"), "{}", status.verdict);
 
     // It looks well now that it leads nothing, and the new planner has never seen it otherwise.
-    offer(&mut harness, &rates, seconds(20));
+    for _ in 0..20 {
+        offer(&mut harness, &rates, seconds(1));
+        assert_eq!((harness.map().weak_nodes(), led_by(&harness, planner)), (&[id][..], 0));
+    }
     assert_ne!(harness.leader_of(GroupId::MAP), Some(planner));
-    assert_eq!((harness.map().weak_nodes(), led_by(&harness, planner)), (&[id][..], 0));
     assert_eq!(harness.moves(), 0);
 
     harness = loaded(9, 4, 50).0;
