@@ -45,6 +45,8 @@ const WORKERS_PER_PLANE: u16 = 6;
 const READ_AGAIN: Duration = Duration::from_micros(250);
 /// A thread runs a switchboard this many times in a row at most, for frames that others leave meanwhile.
 const MAX_RUNS: usize = 2;
+/// A node that stops waits this long at most for its links to write what they hold.
+const LAST_FRAMES: Duration = Duration::from_millis(30);
 
 fn planes_for(workers: u16) -> u16 {
     workers.div_ceil(WORKERS_PER_PLANE)
@@ -205,8 +207,16 @@ impl Network {
         self.planes.iter().map(|plane| plane.relayed.load(SeqCst)).sum()
     }
 
-    /// Closes every connection, once the workers have ended.
+    /// Closes every connection, once the workers have ended. Their last frames may still await their links' turns.
     pub fn hang_up(&self) {
+        let has_frames = |plane: &&Plane| {
+            plane.run(true);
+            lock(&plane.held).switchboard.transport.backlog() > 0
+        };
+        let began = std::time::Instant::now();
+        while self.planes.iter().filter(has_frames).count() > 0 && began.elapsed() < LAST_FRAMES {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         self.planes.iter().for_each(|plane| lock(&plane.held).switchboard.hang_up());
     }
 
