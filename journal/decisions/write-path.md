@@ -21,7 +21,7 @@ The machine has no counters of instructions, and the one try at running a node u
 | change | of a worker's time |
 |---|--:|
 | [Fetching the keys of up to 32 messages together](../../core/shard/src/mvcc/cache/prefetch.rs), less what that costs | 1.5 to 2.7% |
-| [A table of attempts for each 67 ms](../../core/shard/src/txn/records/by_start.rs), where one held three seconds of them | up to 1%, and nothing in one run of three |
+| A table of attempts for each 67 ms, where one held three seconds of them | up to 1%, and nothing in one run of three |
 | Building rows' names in place, and checking a key's slot once for all of its steps | 0.2 to 0.3% |
 | Short blobs as three aligned words | 0.2 to 0.3% in `memcmp`, and otherwise within the noise |
 | Timestamps and node IDs encoded as whole words; reusing a batch's list of effects; noting a decision in place; decoding changes by hand | each within the noise |
