@@ -23,7 +23,7 @@ In a bulk load, 12 of 20 loaders stopped because one request had been refused fo
 - **A share for each shard stays the main limit.** One permit for the whole worker cannot tell a weak node's requests from the others. It is needed only where shares never fill, so it is unlimited until three replies in four report a full mailbox, or the links queue after a surge. Its law for links is the [congestion window's](congestion-window.md), unchanged but for its floor, which is now what the worker has lately served.
 - **Requests for hot keys still wait as calls,** since they need a place in a line and checks of their guards. So does the first request that finds a gate full, which spares every other request a second look at its slots.
 - **Low priority is a third share on each shard,** which takes every pressure for two and a half times as much. Only ordering the queue would not have done: a job on a coordinator of its own meets no player there, and would get an equal share of every shard.
-- **A fixed share for resends,** and not a lottery. With one chance in 32 and refusals held for up to 2 s, between a seventh and a third of resends would still wait a minute [by arithmetic]. With a share, a loader that has few resends gets them all in at their first return.
+- **A fixed share for resends,** and not a lottery. With one chance in 32 and refusals held for up to 2 s, between a seventh and a third of resends would still wait a minute, by arithmetic. With a share, a loader that has few resends gets them all in at their first return.
 
 ## What was not deleted
 
@@ -43,8 +43,10 @@ All of these are simulated, and each is one run. No run on separate machines has
 The first row's earlier figure is with the old admission on the grid. Before the grid, the new queue by itself changed nothing that mattered on three or four nodes. Of the seeds from 14,400 to 14,429, five failed with the old admission and five with the new, and four of those were the same.
 That was expected, since those seeds have short round trips and no weak node. Three of the four have mixed transactions or bundles that are not prompt even before any trouble, which no admission mends.
 
+With the final design, 24 of the 29 fresh seeds from 30,016 to 30,044 pass, which is 83%. **The aim of 86 in 100 is therefore not shown.** None of those seeds has 240 coordinators, and no more could be run in the time. Three of the five failures have mixed transactions or bundles that are not prompt before any trouble, and two are races on nodes 3 ms apart.
+
 On six nodes that are 10 ms apart and now and then wait 200 ms for a lost packet, none of 47,916 requests was refused, at a p99 of 405 ms. The old admission was not run on that test.
-Beside players at 60% of capacity, a job of 2,048 callers at low priority got 29% of capacity, and took the players' p99 from 15 to 27 ms. That was with a factor of two for its pressure, which left little margin.
+Beside players at 60% of capacity, a job of 2,048 callers at low priority got 26% of capacity, and took the players' p99 from 15 to 24 ms. With a factor of two for its pressure, it got 29% and the p99 was 27 ms.
 
 ## What comes next
 
