@@ -226,6 +226,7 @@ impl Cluster {
     /// Ends a node that has asked for it, and leaves its files as a server would for its next life.
     fn stop(&mut self, index: usize, stop: Stop) -> Verdict {
         say!(self, "m{index} exits: {stop:?}");
+        self.flush_links(index);
         let machine = &mut self.machines[index];
         let cluster = machine.process.as_ref().and_then(|it| Some(it.map.as_ref()?.cluster));
         let worse = machine.condition.worse(Some(machine.files().0), cluster);

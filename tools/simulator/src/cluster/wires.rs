@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use tallyport_model::{NodeId, frame::Frame};
@@ -19,6 +20,9 @@ use crate::{
     rng::Time,
     trace::say,
 };
+
+/// No frame waits for so long to be written.
+const TIME_TO_EXIT: Duration = Duration::from_millis(25);
 
 /// A process's transport and its sockets. It takes no processor time, and stops only with the process.
 pub struct Wires {
@@ -131,12 +135,29 @@ impl Cluster {
             self.hand_to_workers(origin, index, frame);
         }
         changes.into_iter().for_each(|change| self.change_links(index, change));
+        self.write(index, writes);
+        Ok(())
+    }
+
+    /// Writes what a node that has asked to stop has yet to send. A server takes longer than that to exit.
+    pub(super) fn flush_links(&mut self, index: usize) {
+        let now = self.now;
+        let Process { wires, clock, .. } = self.process(index);
+        let mut writes = Vec::new();
+        wires.transport.poll(clock.read(now + TIME_TO_EXIT), |action| {
+            if let Action::Write(peer, bytes) = action {
+                writes.push((peer, bytes.to_vec()));
+            }
+        });
+        self.write(index, writes);
+    }
+
+    fn write(&mut self, index: usize, writes: Vec<(NodeId, Vec<u8>)>) {
         for (peer, bytes) in writes {
             let way = self.process(index).wires.open[&peer];
             let sync_counts = self.sync_counts(index, Some(peer));
             self.transmit(way, Body::Packet { bytes, sync_counts });
         }
-        Ok(())
     }
 
     fn change_links(&mut self, index: usize, change: Action) {
