@@ -32,7 +32,10 @@ In a bulk load, 12 of 20 loaders stopped because one request had been refused fo
 
 ## Figures
 
-All of these are simulated, and each is one run. No run on separate machines has been made with this design.
+On 40 machines with 40 million players, in one run each, 0.46% failed at 400,000 trades a second, where 9.6% had. At 600,000 they committed 591,000 and 2.0% failed, where they had committed 434,000. The bulk load succeeded at its first try.
+That build also had a cheaper shard, Raft and sessions, the grid and a gentler loader, and the machines were others. So the queue's own part in those gains is not known. At 400,000, nearly all refusals came from one slow machine that kept its 12 leaders.
+
+The figures below are simulated, and each is one run.
 
 | change | seed | before | after |
 |---|---|---|---|
@@ -50,7 +53,7 @@ Beside players at 60% of capacity, a job of 2,048 callers at low priority got 26
 
 ## What comes next
 
-- Run 40 machines at 400,000 and 600,000 trades a second again, and the bulk load.
+- Find out why that slow machine refused 48,000 requests a second while it used only 4.5 of its 8 cores. One full worker would explain it, since its pressure counts for every request that it coordinates.
 - Mixed transactions and bundles on distant nodes fail their seeds because of their locks' long turns.
 - Large writes of low priority share the room for large writes evenly with all others, and so do low requests in a hot key's line.
 - Put the sessions into the simulator's overload runs, and then try to delete the marks of resends and the held refusals.
