@@ -1,7 +1,8 @@
 # Bounding lag in a bulk load
 
 **Conclusion.** A load of 40 million players onto 40 machines failed four times, for four reasons that fed each other. The first layout was uneven, followers that fell behind all began copies at once, the log was copied while it was kept for them, and each slow spell cost three or four changes of leader.
-Each now has a bound. With one starved node of six, the largest log fell from 5.6 times its budget to 2.7 and 3.4 in two runs, and the usual one from 3.5 to 1.5.
+Each now has a bound, and **the next load succeeded at the first try.** One disk still filled, and eight replicas moved, so the aim of none is missed.
+With one starved node of six, the largest log fell from 5.6 times its budget to 2.7 and 3.4 in two runs, and the usual one from 3.5 to 1.5.
 
 ## How we knew
 
@@ -42,8 +43,12 @@ Six processes shared four cores of a busy machine, with logs of 96 MiB on tmpfs.
 In the simulator's bulk load on nine uneven machines, 54 shards changed their leaders 12 times in two minutes, and 80 times without the rules for a bulk load.
 With the [later rules of relief](measured-room.md#what-stricter-tests-found) those were 14 and 81. The second fell to 47 once the busy shards of any slow node were loans, so that no move evens out the counts.
 
+On 40 machines, with these changes and those to admission and the links, half of the loaders had finished at 88 s and the last at 161 s. The check was clean, and 195 of 480 leaders changed during the load. That is one run.
+
 ## What is left
 
+- **One disk filled on those machines.** Its engine peaked at 15.8 GB against a median of 10.8. The cause was not traced. The suspects are the compaction of level 0, and the old rows of replicas that were wiped for copies.
+- About 55 leaders were relieved in the load's first ten seconds, when few reports had shown which machines stay weak.
 - The tail for a copy is bounded only by half of the disk's room, since cutting it would begin the copy again.
 - A compaction of level 0 takes 3 GB beside 6 GB of rows for a while, which is now more than the log does.
 - Moves off full disks do not count what their target is growing by.
