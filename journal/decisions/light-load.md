@@ -114,3 +114,5 @@ On three nodes of four cores the ceiling was 92,000 to 108,000 a second in three
 On a busy machine, the one thread spent two thirds of its time in Tallyport's own code, with a flat profile, and a quarter in the kernel. Each round has about one trade's work for three workers, on cold caches.
 The log's thread takes about 200 µs and three or four wake-ups for each sync, which is a fifth of the cost.
 Beginning each sync at the end of a round would save about 0.7 ms of waiting for each, which could be spent on fewer syncs.
+
+On 40 machines at 600,000 trades a second, two slow nodes without leaders ran on one thread, and their median read took 0.7 and 1.5 s. That thread used at most half a core, so it was not the limit. The cause has not been found.
