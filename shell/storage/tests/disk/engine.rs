@@ -117,6 +117,12 @@ fn a_group_that_nobody_reads_has_every_checkpoint_for_its_first_reader_and_after
     for group in 0..24 {
         harness.append(group, Discard::Nothing, vec![]);
         let mut model = BTreeMap::new();
+        // The second is too large to be gathered.
+        for size in [9, 200_000] {
+            let value = &vec![7; size];
+            put(b"\x03both", value).apply(&mut model);
+            harness.checkpoint(group, 1, vec![body([put(b"\x03both", value)])]);
+        }
         for index in 1..random.u64(2..300) {
             let (row, size) = (&some_name(&mut random), [9, 9, 300, 70_000][random.usize(..4)]);
             let value = &vec![index as u8; if index % 8 == 0 { size } else { size % 1000 }];

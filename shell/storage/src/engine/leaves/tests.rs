@@ -309,26 +309,32 @@ fn an_engine_that_has_lost_its_leaves_does_not_open() {
 fn a_whole_leaf_and_the_stage_are_read_at_one_moment() {
     let dir = tempfile::tempdir().unwrap();
     let engine = open(dir.path());
+    let is_done = &std::sync::OnceLock::new();
     std::thread::scope(|scope| {
-        let writer = scope.spawn(|| {
-            for index in 1..20_000u64 {
-                let number = index as u16 % 2;
-                let changes = fill(1, number..number + 1, Some(&index.to_be_bytes()));
-                store(&engine, &mut Model::new(), changes, index);
-                if index % 3 == 0 {
-                    engine.spill(GROUP).unwrap();
+        // A reader must lose its core between the stage and RocksDB, so there are many.
+        for _ in 0..2 * std::thread::available_parallelism().map_or(4, usize::from).min(8) {
+            scope.spawn(|| {
+                while is_done.get().is_none() {
+                    let rows = engine.load(GROUP, &Query::Fields(Blob::new(&stem(1)))).unwrap();
+                    let number = |row: &Row| u64::from_be_bytes(row.value[..].try_into().unwrap());
+                    if let [even, odd] = &packed::rows_in(&[], &rows).unwrap()[..] {
+                        assert_eq!(number(even).abs_diff(number(odd)), 1);
+                    }
                 }
-                if index % 300 == 0 {
-                    tidy(&engine);
-                }
+            });
+        }
+        let began = std::time::Instant::now();
+        for index in (1..200_000u64).take_while(|_| began.elapsed().as_secs() < 8) {
+            let number = index as u16 % 2;
+            let changes = fill(1, number..number + 1, Some(&index.to_be_bytes()));
+            store(&engine, &mut Model::new(), changes, index);
+            if index % 3 == 0 {
+                engine.spill(GROUP).unwrap();
             }
-        });
-        while !writer.is_finished() {
-            let rows = engine.load(GROUP, &Query::Fields(Blob::new(&stem(1)))).unwrap();
-            let number = |row: &Row| u64::from_be_bytes(row.value[..].try_into().unwrap());
-            if let [even, odd] = &packed::rows_in(&[], &rows).unwrap()[..] {
-                assert_eq!(number(even).abs_diff(number(odd)), 1);
+            if index % 30 == 0 {
+                tidy(&engine);
             }
         }
+        is_done.set(()).unwrap();
     });
 }
