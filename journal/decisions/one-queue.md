@@ -32,7 +32,7 @@ In a bulk load, 12 of 20 loaders stopped because one request had been refused fo
 
 ## Figures
 
-On 40 machines with 40 million players, in one run each, 0.46% failed at 400,000 trades a second, where 9.6% had. At 600,000 they committed 591,000 and 2.0% failed, where they had committed 434,000. The bulk load succeeded at its first try.
+On 40 machines with 40 million players, in one run each, 0.46% failed at 400,000 trades a second, where 9.6% had. The median trade waited 0.7 ms for admission, and not 40. At 600,000 they committed 591,000 and 2.0% failed, where they had committed 434,000. The bulk load succeeded at its first try.
 That build also had a cheaper shard, Raft and sessions, the grid and a gentler loader, and the machines were others. So the queue's own part in those gains is not known. At 400,000, nearly all refusals came from one slow machine that kept its 12 leaders.
 
 The figures below are simulated, and each is one run.
@@ -46,7 +46,8 @@ The figures below are simulated, and each is one run.
 The first row's earlier figure is with the old admission on the grid. Before the grid, the new queue by itself changed nothing that mattered on three or four nodes. Of the seeds from 14,400 to 14,429, five failed with the old admission and five with the new, and four of those were the same.
 That was expected, since those seeds have short round trips and no weak node. Three of the four have mixed transactions or bundles that are not prompt even before any trouble, which no admission mends.
 
-With the final design, 24 of the 29 fresh seeds from 30,016 to 30,044 pass, which is 83%. **The aim of 86 in 100 is therefore not shown.** None of those seeds has 240 coordinators, and no more could be run in the time. Three of the five failures have mixed transactions or bundles that are not prompt before any trouble, and two are races on nodes 3 ms apart.
+With the final design, 24 of the 29 fresh seeds from 30,016 to 30,044 pass, which is 83%. **The aim of 86 in 100 is therefore not shown.** Three of the five failures have mixed transactions or bundles that are not prompt before any trouble, and two are races on nodes 3 ms apart.
+Of seven more with 240 coordinators, from 30,048, five pass. The races of seed 30,052 keep 6% of their goodput, and 130 clients that resend are still waiting for their hot keys three seconds after the load has ended.
 
 On six nodes that are 10 ms apart and now and then wait 200 ms for a lost packet, none of 47,916 requests was refused, at a p99 of 405 ms. The old admission was not run on that test.
 Beside players at 60% of capacity, a job of 2,048 callers at low priority got 26% of capacity, and took the players' p99 from 15 to 24 ms. With a factor of two for its pressure, it got 29% and the p99 was 27 ms.
