@@ -19,6 +19,8 @@ const COUNTS: &[u8] = b"c";
 const RISES: &[u8] = b"d";
 const GAPS: &[u8] = b"g";
 const LOSSES: &[u8] = b"l";
+/// So few counts are written whole each time. Rises would save little, and would need an older file.
+const FEW_COUNTS: usize = 8;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Counts(Vec<(NodeId, u64)>);
@@ -88,7 +90,8 @@ impl Stamper {
 
     /// The encoded rises, unless the nodes have changed or the counts are due to be written again.
     fn rises(&mut self, counts: &[(NodeId, u64)]) -> Option<Vec<u8>> {
-        let pairs = (counts.len() == self.base.0.len()).then(|| counts.iter().zip(&self.base.0))?;
+        let is_worth_it = counts.len() > FEW_COUNTS && counts.len() == self.base.0.len();
+        let pairs = is_worth_it.then(|| counts.iter().zip(&self.base.0))?;
         let rises = pairs.map(|(now, base)| now.1.checked_sub(base.1).filter(|_| now.0 == base.0));
         let rises = codec::encode(&Rises(rises.collect::<Option<_>>()?));
         self.allowance = self.allowance.checked_sub(rises.len() - counts.len())?;
