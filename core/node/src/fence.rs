@@ -1,7 +1,8 @@
 //! Fences the nodes that a recovery has declared lost, and those that are in another history.
 //!
 //! Their replicas may be a majority of a group that has since been rebuilt without them, so nothing
-//! that they send may reach a replica, a coordinator or the planner.
+//! that they send may reach a replica, a coordinator or the planner. The exception is a request to
+//! join, from a node that is not lost.
 
 use std::{sync::Arc, time::Duration};
 
@@ -78,10 +79,17 @@ impl Fence {
         router: &mut Router,
     ) -> bool {
         let Some(map) = &self.map else { return false };
-        // These are themselves what a fence sends, and two fences must not answer each other for ever.
-        let is_notice = matches!(record.message(), Ok(Message::Placement(message))
-            if matches!(*message, placement::Message::DeclaredLost { .. } | placement::Message::Map(_)));
-        if is_notice {
+        let crosses_histories = match record.message() {
+            Ok(Message::Placement(message)) => match &*message {
+                // These are themselves what a fence sends, and two fences must not answer each other for ever.
+                placement::Message::DeclaredLost { .. } | placement::Message::Map(_) => true,
+                // A node whose admission was lost can enter this history only by being admitted to it.
+                placement::Message::ForwardJoin { profile, .. } => profile.id == node,
+                _ => false,
+            },
+            _ => false,
+        };
+        if crosses_histories {
             return is_lost;
         }
         if is_lost {

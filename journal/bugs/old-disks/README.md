@@ -5,6 +5,7 @@
 | [accepted-before-first-use](accepted-before-first-use.md) | A snapshot that was older than the first use of `--accept-partial-transactions` had no sign of that use, so a leftover flag turned its check off. |
 | [accepted-claim](accepted-claim.md) | A rebooted replica with a slow link to a leader that was leaving claimed for as long as writes went on, since acceptances told that leader of each claim first, so they now pass on the number below a claim. |
 | [accepted-for-ever](accepted-for-ever.md) | `accept-partial-transactions` turned the check off at every start, so a line left in a file let half a trade through long afterwards. |
+| [admission-lost-in-recovery](admission-lost-in-recovery.md) | A recovery could begin from a copy of the map that lacked a new node, which then stopped with `OldDisk`, so such a node now asks to join again if it has no replica. |
 | [advice-after-restart](advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
 | [announced-claim](announced-claim.md) | A third replica announced the claims of two rebooted ones faster than their slow link carried them, so each refused the other's for ever, and a claim is now announced only once its number is in use. |
 | [bystander-ignores-acceptance](bystander-ignores-acceptance.md) | This bug is open, and the last release does not have it. |

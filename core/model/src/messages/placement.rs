@@ -53,7 +53,7 @@ pub enum Message {
     /// To the address of a silent member: whoever is there now may know of nobody to contact.
     /// It also ends a quiet period.
     Invite,
-    /// A member passes a new node's `Hello` on to the planner.
+    /// A member passes a new node's `Hello` on to the planner. A node whose admission was lost sends its own.
     ForwardJoin {
         /// The sender's cluster.
         cluster: ClusterId,

@@ -164,9 +164,31 @@ impl Agent {
             self.stop(Stop::Fenced(map.cluster));
         } else if role.is_some() {
             self.local_map_store.adopt(map, now, &mut self.out);
+        } else if self.may_join_again(&map) {
+            coverage::reached("placement: a recovery has lost a newcomer's admission");
+            self.ask_to_join(&map);
         } else {
             coverage::reached("placement: a forgotten node returns");
             self.stop(self.diverged_group(&map).map_or(Stop::OldDisk(None), Stop::Diverged));
+        }
+    }
+
+    /// Whether a map that omits this node may only have missed its admission. A recovery begins from the
+    /// survivors' copies, which are saved late, and a node without replicas has nothing that could be old.
+    fn may_join_again(&self, map: &ShardMap) -> bool {
+        self.local_map_store.record().map.as_ref().is_some_and(|held| {
+            // mutant: newcomer_joins_again
+            held.lineage.current() != map.lineage.current()
+                && held.replicas_on(self.out.me.id).next().is_none()
+                && self.replicas_at_start.is_empty()
+        })
+    }
+
+    /// The node keeps its own map meanwhile, so its greetings draw this one again until it is admitted.
+    fn ask_to_join(&mut self, map: &ShardMap) {
+        let join = Message::ForwardJoin { cluster: map.cluster, profile: self.out.me.clone() };
+        for holder in map.nodes_of(GroupId::MAP).into_iter().filter_map(|it| map.profile(it)) {
+            self.out.send_to_address(&holder.peer, join.clone());
         }
     }
 

@@ -6,7 +6,10 @@ use tallyport_model::{
     request::{Answer, Outcome},
 };
 
-use super::cluster;
+use super::{
+    cluster,
+    trusted_disks::{creep_until, reboot},
+};
 use crate::{fault_kinds::Fault, faults::single::write, network::Kind, rng::seconds, run::Run};
 
 /// Stops machine 0, reboots machine 1, and trusts its disk.
@@ -35,6 +38,27 @@ fn a_newcomer_that_is_fenced_before_it_has_a_map_joins_as_a_new_node() {
     [0, 3].into_iter().for_each(|machine| run.cluster.start(machine));
     run.recover().unwrap();
     assert_ne!(run.cluster.machines[3].node, node);
+}
+
+#[test]
+fn a_newcomer_whose_admission_a_recovery_has_lost_joins_again() {
+    let mut run = cluster(1);
+    // The newcomer stops before it is given a replica, so the founder has yet to save a map with it.
+    run.inject(Fault::Join, 0);
+    let has_map = |run: &Run| run.cluster.machines[1].process.as_ref().unwrap().map.is_some();
+    creep_until(&mut run, seconds(5), has_map);
+    assert!(has_map(&run));
+    let newcomer = run.cluster.machines[1].node;
+    run.cluster.crash(1);
+    reboot(&mut run, 0);
+    run.pass(seconds(3)).unwrap();
+    assert!(run.trust_disk(0).unwrap());
+    assert!(!run.cluster.map.as_ref().unwrap().members.contains_key(&newcomer));
+
+    run.cluster.start(1);
+    run.recover().unwrap();
+    assert_eq!(run.cluster.map.as_ref().unwrap().members[&newcomer].role, Role::Active);
+    run.commit_on_every_shard().unwrap();
 }
 
 #[test]
