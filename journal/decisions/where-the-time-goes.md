@@ -210,3 +210,13 @@ The build was `e7840dc0`, with 2 million players. Each row is one run of 12 seco
 - One node, whose disk had stalled, refused requests for that whole minute. The loader shrank its window only on final answers, so the prompt nodes kept it open and its work piled up at the slow one. It now shrinks at each refusal.
 - All 69 moves of replicas were for balance, in the first 12 seconds and before any load. So the layout that `init` made was not the one that the planner wanted.
 - Leaders were moved 442 times for balance, 128 times off nodes that seemed slow, 77 times off stalled disks and 65 times off workers that queued.
+
+## With our own Raft, the grid, one queue and packed hashes
+
+### The questions
+
+The first run below asked again what the last two sections asked. These were written before the second.
+
+1. Do 40 machines hold 400,000 trades a second for two minutes, with all 40 million players and default settings?
+2. What do `fabric` and `limit` need on those same machines?
+3. Does the load succeed a second time?
