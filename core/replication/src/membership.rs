@@ -188,10 +188,27 @@ impl MembershipTarget {
         let has_last_step = |id| ctx.raft.matched(id) >= ctx.raft.last_change;
         // Nobody can vouch for an only voter, so a new one must have evidence on its disk, and so be fit.
         let is_fit = |id| leadership.peer(id).is_some_and(|peer| peer.health == Health::Fit);
-        let is_safe = promote.iter().all(|&id| is_ready(id) && (target.len() > 1 || is_fit(id)))
-            && quorum::is_majority(target, |id| is_ready(id) && has_last_step(id));
-        (target != voters && !target.is_empty() && is_safe && !self.defers_promotion)
-            .then(|| ConfChange::EnterJoint { promote, demote: missing(voters, target) })
+        let can_commit = |ids| quorum::is_majority(ids, |id| is_ready(id) && has_last_step(id));
+        let can_promote =
+            promote.iter().all(|&id| is_ready(id) && (target.len() > 1 || is_fit(id)));
+        if target == voters || target.is_empty() || !can_promote || self.defers_promotion {
+            return None;
+        }
+        if quorum::is_majority(target, is_ready) {
+            let demote = missing(voters, target);
+            return can_commit(target).then_some(ConfChange::EnterJoint { promote, demote });
+        }
+
+        // A voter that has rebooted is silent until every other has answered it, which a lost one never
+        // will. So a voter that is in its successor's way goes alone, if those that remain can do without it.
+        let is_in_the_way = |old: &ReplicaId| {
+            *old != ctx.replica
+                && self.voters.iter().any(|new| new != old && new.node() == old.node())
+        };
+        let (demote, remaining): (Vec<_>, Vec<_>) = voters.iter().copied().partition(is_in_the_way);
+        // mutant: lost_voter_goes_alone
+        (!demote.is_empty() && can_commit(&remaining))
+            .then_some(ConfChange::EnterJoint { promote: Vec::new(), demote })
     }
 }
 

@@ -30,6 +30,7 @@
 | [relay-starts-late](relay-starts-late.md) | Rebooted nodes waited only for a majority of each group, so two old disks could serve before another node told of their loss, and they now wait briefly for every member. |
 | [relay-without-replicas](relay-without-replicas.md) | A node that had no replica never stored the counts that it had heard, and now keeps them in a file. |
 | [killed-pair-spends-evidence](killed-pair-spends-evidence.md) | Processes that were killed a second after each start, while the shard map was down, later waited for an operator. |
+| [lost-voter-blocks-its-removal](lost-voter-blocks-its-removal.md) | A group that shrank from five voters to three never removed a lost voter whose successor was on the same node, so such a voter now goes alone if the target has no live majority. |
 | [lost-write-still-witness](lost-write-still-witness.md) | Two old disks of three served beside a node that had heard of their later writes, so a disk that has lost a write is now no witness until its own silence ends. |
 | [map-replica-never-rejoins](map-replica-never-rejoins.md) | A rebooted voter of the map could leave out a dead one only while the group had no leader, and now may at any time, though a moved one still waits. |
 | [healed-disk-called-old](healed-disk-called-old.md) | A write that was lost long ago counted against any disk that restarted while it waited, so the disk now keeps the count at which each replica was last current. |

@@ -808,3 +808,21 @@ fn a_voter_is_removed_before_its_replacement_on_the_same_node_is_waited_for() {
     assert_eq!(harness.report(0).membership.voters, [replica(0), replica(1)]);
     harness.write(1);
 }
+
+#[test]
+fn a_lost_voter_goes_alone_if_the_target_needs_one_that_waits_for_its_answer() {
+    let mut harness = Harness::new();
+    harness.set_target(&[0, 1, 2, 3, 4], None);
+    harness.within(5000, |harness| harness.report(0).membership.voters.len() == 5);
+    harness.write(1);
+    harness.run(500);
+    harness.kill(2);
+    harness.reboot(1);
+    harness.run(3000);
+    let new = ReplicaId::new(replica(2).node(), 2);
+    harness.group(0).set_target(&[replica(0), replica(1), new], None);
+    harness.within(10_000, |harness| harness.report(0).membership.learners == [new]);
+    assert_eq!(harness.report(0).membership.voters, [0, 1, 3, 4].map(replica));
+    harness.write(1);
+    harness.within(3000, |harness| harness.has_everything(1));
+}
