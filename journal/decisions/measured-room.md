@@ -100,7 +100,7 @@ The lasting rate at first delayed the relief of a real crowd, which an older tes
 
 Nodes that were weak in turn had been relieved as *crowded*, since the upper quartile of everybody's denial was high, so that nobody's stood out.
 
-One random seed in 25 weakens a machine until its relief begins, and starts its storm of faults then.
+From seed 2,000 on, one random seed in 25 weakens a machine until its relief begins, and starts its storm of faults then. Such a seed leaves out the single faults, so the first 2,000 have none of them, and a test of their own runs the first 48.
 
 ## Naming weak nodes
 

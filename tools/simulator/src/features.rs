@@ -7,6 +7,9 @@ use tallyport_model::coverage;
 
 use crate::{fault_kinds::Fault, rng::SeededRng};
 
+/// No seed below this has [relief](Features::relief), which leaves out the single faults.
+pub const ORDINARY_SEEDS: u64 = 2000;
+
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Features {
     /// Without this nothing fails, so no request may be answered `UNKNOWN`.
@@ -51,7 +54,7 @@ pub struct Features {
 }
 
 impl Features {
-    pub fn draw(rng: &mut SeededRng) -> Features {
+    pub fn draw(seed: u64, rng: &mut SeededRng) -> Features {
         let (faults, large_values) = (rng.chance(0.75), rng.chance(0.08));
         let hot_counters = rng.chance(0.5);
         let some = rng.bits();
@@ -74,7 +77,7 @@ impl Features {
             backup: some % 7 < 4,
             splits: some % 13 < 7,
             scripts: some % 17 < 8,
-            relief: faults && some.is_multiple_of(19),
+            relief: faults && seed >= ORDINARY_SEEDS && some.is_multiple_of(19),
             keyspace: some % 11 < 4,
             small_thresholds: if large_values { 0 } else { rng.pick(&[0, some, some, u64::MAX]) },
         }

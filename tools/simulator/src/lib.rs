@@ -64,6 +64,7 @@ use std::{
 };
 
 pub use campaign::{STUCK_AFTER, run_seeds};
+pub use features::ORDINARY_SEEDS;
 pub use fuzz::fuzz;
 pub use measure::{FleetLoad, MessageCounts, RoundTripTable, count_messages, count_round_trips};
 pub use overload::{Figures, Scenario, USUAL_SLOWDOWN};
@@ -94,6 +95,11 @@ impl Report {
         let (simulated, answers, probes) = Default::default();
         Report { verdict: Ok(()), digest: 0, simulated, answers, probes }
     }
+}
+
+/// The seeds that weaken a machine before each storm, and have no single faults, in rising order.
+pub fn relief_seeds() -> impl Iterator<Item = u64> {
+    (0..).filter(|&seed| Run::draw_setup(seed, None).1.features.relief)
 }
 
 /// Runs one seed, and tells the narrator all that happens.

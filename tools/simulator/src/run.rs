@@ -107,13 +107,18 @@ impl Run {
 
     /// The seed draws its own features, unless they are given.
     pub fn with_features(seed: u64, features: Option<Features>, trace: Trace) -> Run {
+        let (rng, setup) = Run::draw_setup(seed, features);
+        trace.say(Time::default(), format_args!("seed {seed}: {setup:?}"));
+        Run::with_setup(rng, setup, trace)
+    }
+
+    /// The seed's setup, and the generator for the rest of its run.
+    pub fn draw_setup(seed: u64, features: Option<Features>) -> (SeededRng, Setup) {
         let mut rng = SeededRng::new(seed);
         let mut own = rng.fork();
         let setup = Setup::draw(&mut own);
-        let features = features.unwrap_or_else(|| Features::draw(&mut own));
-        let setup = setup.with(features, &mut own);
-        trace.say(Time::default(), format_args!("seed {seed}: {setup:?}"));
-        Run::with_setup(rng, setup, trace)
+        let features = features.unwrap_or_else(|| Features::draw(seed, &mut own));
+        (rng, setup.with(features, &mut own))
     }
 
     pub fn with_setup(mut rng: SeededRng, setup: Setup, trace: Trace) -> Run {

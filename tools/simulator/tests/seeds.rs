@@ -3,7 +3,7 @@
 //! A seed's run changes with the code, so seeds that once failed are not kept. `scripts/mutants` plants
 //! their bugs again instead.
 
-use tallyport_simulator::{Report, STUCK_AFTER, run_seeds, simulate};
+use tallyport_simulator::{ORDINARY_SEEDS, Report, STUCK_AFTER, relief_seeds, run_seeds, simulate};
 
 fn assert_passed(seed: u64, report: Report) {
     if let Err(violation) = report.verdict {
@@ -13,7 +13,7 @@ fn assert_passed(seed: u64, report: Report) {
 
 /// Paths that only several features together, or a shrunken threshold, lead to. If no seed reaches
 /// one any more, then the seeds pass for want of trying.
-const MUST_BE_REACHED: [&str; 20] = [
+const MUST_BE_REACHED: [&str; 18] = [
     "feature: no fault",
     "a key that was in use is tried after a fault",
     "a request serves several statements",
@@ -32,27 +32,41 @@ const MUST_BE_REACHED: [&str; 20] = [
     "connections: a connection moves",
     "connections: a move is given up",
     "split: the planner begins one by itself",
+];
+const RELIEF_MUST_REACH: [&str; 2] = [
     "placement: a leader leaves a worker that queues",
     "placement: the map names other weak nodes",
 ];
 
-#[test]
-fn the_first_seeds_keep_every_promise() {
-    let (seeds, mut passed) = (if cfg!(debug_assertions) { 16 } else { 2000 }, 0);
-    let mut unreached = MUST_BE_REACHED.to_vec();
+fn assert_all_pass(seeds: Vec<u64>, must_be_reached: &[&str]) {
+    let (mut unreached, mut passed) = (must_be_reached.to_vec(), 0);
+    let to_run = seeds.clone();
     run_seeds(
-        0..seeds,
+        0..seeds.len() as u64,
         std::thread::available_parallelism().map_or(1, usize::from),
         STUCK_AFTER,
-        |seed| simulate(seed, None),
-        |seed, report| {
+        move |nth| simulate(to_run[nth as usize], None),
+        |nth, report| {
             unreached.retain(|path| !report.probes.contains_key(path));
-            assert_passed(seed, report);
+            assert_passed(seeds[nth as usize], report);
             passed += 1;
         },
     );
-    assert_eq!(passed, seeds);
+    assert_eq!(passed, seeds.len());
     assert!(unreached.is_empty() || cfg!(debug_assertions), "no seed reached {unreached:?}");
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    let count = if cfg!(debug_assertions) { 16 } else { ORDINARY_SEEDS };
+    assert_all_pass((0..count).collect(), &MUST_BE_REACHED);
+}
+
+#[test]
+fn the_first_relief_seeds_keep_every_promise() {
+    let seeds = Vec::from_iter(relief_seeds().take(if cfg!(debug_assertions) { 1 } else { 48 }));
+    assert!(seeds[0] >= ORDINARY_SEEDS, "seed {} has lost its single faults", seeds[0]);
+    assert_all_pass(seeds, &RELIEF_MUST_REACH);
 }
 
 #[test]
