@@ -6,4 +6,5 @@ mod limits;
 mod links;
 mod network;
 mod news;
+mod three_nodes;
 mod traffic;

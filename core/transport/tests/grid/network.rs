@@ -89,6 +89,8 @@ pub struct Node {
     pub transport: Transport,
     pub health: Health,
     pub told: Vec<LinkNews>,
+    /// The bytes that it has written to each peer.
+    pub written: HashMap<usize, usize>,
     /// How long a packet waits for it to read.
     pub lateness: Duration,
     ends: HashMap<usize, End>,
@@ -171,6 +173,7 @@ impl Network {
                 self.now,
             ),
             told: Vec::new(),
+            written: HashMap::default(),
             health,
             lateness: Duration::ZERO,
             ends: HashMap::default(),
@@ -302,6 +305,7 @@ impl Network {
         }
         for (peer, bytes) in writes {
             assert!(self.nodes[node].ends.contains_key(&peer), "a closed link was written");
+            *self.nodes[node].written.entry(peer).or_default() += bytes.len();
             self.transmit(node, peer, bytes.len(), |connection| Event::Packet {
                 peer: node,
                 connection,
