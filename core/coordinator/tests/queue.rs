@@ -221,7 +221,13 @@ fn a_worker_whose_receivers_are_all_full_limits_its_requests_though_no_shards_sh
 
 /// It has been serving 100 reads a second, and the links have just become this much slower.
 fn with_late_links(mean: u64, agreed: u64, reads: usize) -> Rig {
+    with_late_links_at(0.0, mean, agreed, reads)
+}
+
+/// The same, for a worker that computes for this share of its time.
+fn with_late_links_at(utilization: f32, mean: u64, agreed: u64, reads: usize) -> Rig {
     let mut rig = Rig::new(100, Manner(100, 0), Tuning::default());
+    rig.links.utilization = utilization;
     rig.wait_on_links(0, 0);
     rig.run(20_000, |rig| (0..u64::from(rig.millis % 10 == 0)).for_each(|_| rig.read(0, false)));
     rig.wait_on_links(mean, agreed);
@@ -239,6 +245,37 @@ fn links_limit_a_worker_only_after_a_surge_or_if_the_whole_cluster_is_very_late(
         let rig = with_late_links(mean, agreed, reads);
         assert_eq!(rig.coordinator.is_congested(), expected, "{mean} ms and {reads} reads");
     }
+}
+
+#[test]
+fn a_busy_workers_own_turns_are_not_taken_for_a_full_network() {
+    // It allows 4.2 times as much: 168 ms after a surge, and 840 ms otherwise.
+    for (wait, reads, expected) in
+        [(100, 10, false), (160, 10, false), (180, 10, true), (800, 1, false), (900, 1, true)]
+    {
+        let is_limited = |utilization| {
+            with_late_links_at(utilization, wait, wait, reads).coordinator.is_limited_by_links()
+        };
+        assert_eq!([0.0, 0.8].map(is_limited), [true, expected], "{wait} ms and {reads} reads");
+    }
+}
+
+#[test]
+fn a_thousand_waiters_start_soon_after_the_links_have_been_quiet_for_half_a_second() {
+    let mut rig = with_late_links(60, 60, 10);
+    rig.run(1500, |_| {});
+    let began = rig.millis;
+    (0..1000).for_each(|nth| rig.read(nth % 100, false));
+    rig.run(1, |_| {});
+    assert!(rig.coordinator.is_congested() && rig.waiting() > 950, "{}", rig.waiting());
+    rig.wait_on_links(0, 0);
+    rig.run(500, |_| {});
+    assert!(rig.waiting() > 850, "it grows slowly at first, but {} wait", rig.waiting());
+    rig.run(200, |_| {});
+    assert_eq!(rig.waiting(), 0);
+    rig.run(3000, |_| {});
+    assert_eq!(served(&rig.answers(began, |_| true)), 1000);
+    assert!(!rig.coordinator.is_limited_by_links());
 }
 
 #[test]

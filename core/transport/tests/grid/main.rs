@@ -6,5 +6,6 @@ mod limits;
 mod links;
 mod network;
 mod news;
+mod pages;
 mod three_nodes;
 mod traffic;
