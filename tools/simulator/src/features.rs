@@ -7,7 +7,7 @@ use tallyport_model::coverage;
 
 use crate::{fault_kinds::Fault, rng::SeededRng};
 
-/// No seed below this has [relief](Features::relief), which leaves out the single faults.
+/// No seed below this has the feature of relief, which leaves out the single faults.
 pub const ORDINARY_SEEDS: u64 = 2000;
 
 #[derive(Debug, Clone, Copy, Default)]
