@@ -162,6 +162,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [placement](decisions/placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [messages-and-packets](decisions/messages-and-packets.md) | What a trade sends on 400 nodes, and what the pacing of links costs and saves. |
 | [grid](decisions/grid.md) | About twenty links a node, written by echo, in place of a mesh with searches for relays. |
+| [lossy-links](decisions/lossy-links.md) | A link that keeps going silent goes on probation, and earns trust back slowly. |
 | [fleet](decisions/fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |
 | [where-the-time-goes](decisions/where-the-time-goes.md) | The main job on 40 and 400 machines, beside its limit: what the machines did, and which were last. |
 | [quick-loops](decisions/quick-loops.md) | Counting a trade's instructions, builds for timing, and mutants that move with their rules. |

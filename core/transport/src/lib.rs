@@ -27,6 +27,7 @@ mod link;
 mod links;
 mod news;
 mod packet;
+mod probation;
 mod queue;
 mod round_trip;
 mod routes;

@@ -89,6 +89,14 @@ pub(crate) const DOUBTING_HOPS: u8 = 4;
 /// others for so long.
 pub(crate) const BROKEN_AFTER: (Duration, Duration) =
     (Duration::from_millis(500), Duration::from_millis(300));
+/// A silence is the link's fault only if its peer was heard through others at least this long before it ended.
+pub(crate) const LAPSE: Duration = Duration::from_millis(50);
+/// A link that lapses again within this time of being trusted goes on probation. A long lapse is more
+/// likely an outage of its own, which has been repaired, so the second figure holds for it.
+pub(crate) const RELAPSE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(1));
+pub(crate) const LONG_LAPSE: Duration = Duration::from_secs(3);
+/// It must then answer promptly for this long for each lapse, up to the second figure.
+pub(crate) const PROBATION: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
 /// A link is dead after this much silence, plus its round trip's timeout up to the second figure.
 pub(crate) const SILENCE: (Duration, Duration) =
     (Duration::from_millis(1750), Duration::from_millis(750));

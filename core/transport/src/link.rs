@@ -14,11 +14,12 @@ use crate::{
     gauge::Gauge,
     lateness::Sample,
     limits::{
-        BROKEN_AFTER, CROSSED_DIALS, IDLE, NEVER, NEWS_GAP, PACKET_BYTES, PADDING_BYTES,
+        BROKEN_AFTER, CROSSED_DIALS, IDLE, LAPSE, NEVER, NEWS_GAP, PACKET_BYTES, PADDING_BYTES,
         REDIAL_GAP, SAMPLE_LIFETIME, SILENCE,
     },
     news::News,
     packet::{Condition, Head, Item, Parcel, Trail},
+    probation::Probation,
     queue::Queue,
     round_trip::RoundTrip,
 };
@@ -66,7 +67,7 @@ pub(crate) struct Link {
     pub queue: Queue,
     /// Its peer has refused a dial since the last connection.
     pub is_refused: bool,
-    /// When its peer was first heard through another node since it last answered, and through which.
+    /// When its peer was first heard through another node since it last answered and was trusted, and through which.
     pub heard_around: Option<(Instant, NodeId)>,
     /// The workers have been told that it is broken.
     pub is_broken: bool,
@@ -75,6 +76,8 @@ pub(crate) struct Link {
     doubted_at: Instant,
     /// A fixed link is trusted until it fails. Any other, and one that has failed, must be answered first.
     is_trusted: bool,
+    /// Until it is served, an answer does not make the link trusted.
+    pub probation: Probation,
     state: State,
     /// When it may next be dialled, and the gap that follows that dial.
     redial: (Instant, Duration),
@@ -95,6 +98,7 @@ impl Link {
             was_doubted: false,
             doubted_at: NEVER,
             is_trusted: is_fixed,
+            probation: Probation::default(),
             state: State::Closed,
             redial: (now, REDIAL_GAP.0),
             used_at: now,
@@ -265,7 +269,7 @@ impl Link {
         // A link that only one end reported would let that end think itself joined, with no way back to it.
         // mutant: grid_both_ends_report
         let is_bridge = self.is_bridge || self.announced_until.is_some();
-        let is_kept = self.is_kept();
+        let (is_kept, is_shunned) = (self.is_kept(), !self.probation.is_served(now));
         let State::Open(Connection { echo, told, .. }) = &mut self.state else {
             unreachable!("only an open link is ever due")
         };
@@ -283,7 +287,7 @@ impl Link {
         self.queue.fill(packet, (echo.in_flight(), echo.round_trip.window()));
         let asks = Head::has_items(packet) || echo.probe_due() <= now;
         let answer = echo.write(asks, packet.len(), now);
-        Head { asks, is_kept, is_bridge, condition, answer }.write(packet);
+        Head { asks, is_kept, is_bridge, is_shunned, condition, answer }.write(packet);
         if self.doubted_at == NEVER {
             self.doubted_at = echo.doubted_at();
         }
@@ -304,13 +308,19 @@ impl Link {
         arrivals: &mut Arrivals,
         now: Instant,
     ) -> Result<(), Malformed> {
+        let lapse = self.lapse(now);
         let State::Open(connection) = &mut self.state else {
             return Err(Malformed::new("a packet came on a link that is not open"));
         };
         let (size, head) = (packet.len(), Head::take(&mut packet)?);
         if connection.echo.hear(head, size, now)? {
-            (self.is_trusted, self.redial.1) = (true, REDIAL_GAP.0);
-            self.heard_around = None;
+            // mutant: grid_probation
+            if let Some(began) = lapse {
+                self.probation.note_lapse(began, now);
+            }
+            self.is_trusted = self.probation.is_served(now) && !head.is_shunned;
+            self.redial.1 = REDIAL_GAP.0;
+            self.heard_around.take_if(|_| self.is_trusted);
             arrivals.round_trips += 1;
         }
         (self.doubted_at, connection.peer_condition) =
@@ -341,6 +351,21 @@ impl Link {
             self.used_at = now;
         }
         Ok(())
+    }
+
+    /// When its trouble began, if an answer now would end a silence that is the link's own fault.
+    /// A node that was paused or cut off may be heard through others just before its link answers.
+    fn lapse(&self, now: Instant) -> Option<Instant> {
+        let (since, _) = self.heard_around.filter(|_| self.is_fixed)?;
+        let Connection { echo, .. } = self.connection()?;
+        let has_lapsed = if self.is_trusted {
+            now - since >= LAPSE.max(since - self.doubted_at)
+        } else if echo.round_trip.is_timed() {
+            now - echo.silent_since()? > echo.round_trip.prompt_within()
+        } else {
+            self.is_broken
+        };
+        has_lapsed.then_some(since)
     }
 
     fn peer_keeps(&self) -> bool {

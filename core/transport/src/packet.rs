@@ -33,6 +33,8 @@ pub(crate) struct Head {
     pub is_kept: bool,
     /// Its sender routes by the link although the layout may lack it, so the receiver must report it too.
     pub is_bridge: bool,
+    /// Its sender has put the link on probation, so the receiver does not trust it either.
+    pub is_shunned: bool,
     pub condition: Condition,
     pub answer: Answer,
 }
@@ -59,8 +61,8 @@ impl Head {
     }
 
     pub fn write(self, packet: &mut [u8]) {
-        let Head { asks, is_kept, is_bridge, condition, answer } = self;
-        let flags = [asks, is_kept, is_bridge, condition.is_weak, answer.is_reading];
+        let Head { asks, is_kept, is_bridge, is_shunned, condition, answer } = self;
+        let flags = [asks, is_kept, is_bridge, condition.is_weak, answer.is_reading, is_shunned];
         let held = u32::try_from(answer.held.as_micros()).unwrap_or(u32::MAX);
         packet[0] = flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag));
         packet[1..5].copy_from_slice(&answer.read.to_le_bytes());
@@ -72,13 +74,20 @@ impl Head {
         let [flags] = take(bytes)?;
         let (read, held) = (u32::from_le_bytes(take(bytes)?), u32::from_le_bytes(take(bytes)?));
         let lateness_ms = u16::from_le_bytes(take(bytes)?);
-        let [asks, is_kept, is_bridge, is_weak, is_reading] =
-            [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
-        if flags >= 32 || !asks && !bytes.is_empty() {
+        let [asks, is_kept, is_bridge, is_weak, is_reading, is_shunned] =
+            [1, 2, 4, 8, 16, 32].map(|bit| flags & bit != 0);
+        if flags >= 64 || !asks && !bytes.is_empty() {
             return Err(Malformed::new("a packet's flags make no sense"));
         }
         let answer = Answer { read, held: Duration::from_micros(held.into()), is_reading };
-        Ok(Head { asks, is_kept, is_bridge, condition: Condition { is_weak, lateness_ms }, answer })
+        Ok(Head {
+            asks,
+            is_kept,
+            is_bridge,
+            is_shunned,
+            condition: Condition { is_weak, lateness_ms },
+            answer,
+        })
     }
 }
 

@@ -286,6 +286,12 @@ impl Queue {
         self.count_large_bytes();
     }
 
+    /// Takes out every frame, although the connection stays open.
+    pub fn take_all(&mut self) -> Queue {
+        let has_abandoned = self.has_abandoned || self.written > 0;
+        mem::replace(self, Queue { has_abandoned, ..Queue::default() })
+    }
+
     /// Takes out the frames that are written whole.
     pub fn take_small(&mut self) -> impl Iterator<Item = Parcel> + use<> {
         [&mut self.control, &mut self.small].map(mem::take).into_iter().flat_map(Lane::into_parcels)

@@ -87,6 +87,11 @@ impl RoundTrip {
         DOUBT + self.timeout()
     }
 
+    /// The longest wait for an answer on probation. Unlike the timeout, it does not grow with each stall.
+    pub fn prompt_within(&self) -> Duration {
+        DOUBT + 2 * self.distance().min(self.usual)
+    }
+
     /// After this long without an answer, the link is dead.
     pub fn dead_after(&self) -> Duration {
         SILENCE.0 + self.timeout().min(SILENCE.1)

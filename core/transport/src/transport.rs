@@ -119,6 +119,10 @@ impl Transport {
         let result = link.read(packet, (&mut self.news, &mut self.pool), &mut arrivals, now);
         if link.is_route() != was_route {
             (self.routes, self.chores_at) = (None, now);
+            // mutant: grid_probation_reroutes_queue
+            if !link.is_trusted() {
+                link.queue.take_all().into_parcels().for_each(|parcel| self.forward(parcel, now));
+            }
         }
         self.lateness.measure.queueing.samples += mem::take(&mut arrivals.round_trips);
         for reporter in arrivals.reporters.drain(..) {

@@ -9,6 +9,7 @@ use crate::{
     api::{Action, LinkNews},
     limits::CHORES_GAP,
     link::Link,
+    probation::Probation,
     routes::Search,
 };
 
@@ -80,6 +81,11 @@ impl Transport {
         for peer in self.links.peers(|link| link.is_broken || link.heard_around.is_some()) {
             let is_reached = self.reaches(peer);
             let Some(link) = self.links.get_mut(peer) else { continue };
+            // A bad link is better than none.
+            // mutant: grid_probation_needs_another_way
+            if !is_reached {
+                link.probation = Probation::default();
+            }
             let has_mended = link.heard_around.is_none();
             if has_mended || !is_reached || !link.is_fixed {
                 link.heard_around = None;

@@ -4,6 +4,7 @@ mod faults;
 mod layouts;
 mod limits;
 mod links;
+mod lossy;
 mod network;
 mod news;
 mod pages;

@@ -128,6 +128,8 @@ pub struct Network {
     pub random: fastrand::Rng,
     /// The largest packet that passes from one node to another, if there is a limit. Zero cuts the link.
     pub narrowed: HashMap<(usize, usize), usize>,
+    /// Until when what is sent from one node to another is held up, as it is while TCP resends.
+    pub held: HashMap<(usize, usize), Instant>,
     pub nanos_per_byte: u64,
     pub deliveries: Vec<Delivery>,
     /// Who has dialled whom.
@@ -148,6 +150,7 @@ impl Network {
             layout: Arc::new(Layout::new(members.clone())),
             random: fastrand::Rng::with_seed(seed),
             narrowed: HashMap::default(),
+            held: HashMap::default(),
             nanos_per_byte: 0,
             deliveries: Vec::new(),
             dials: Vec::new(),
@@ -331,6 +334,7 @@ impl Network {
             let jitter = ONE_WAY * self.random.u32(..200) / 1000;
             end.sent_at = Instant(end.sent_at.max(self.now).0 + bytes as u64 * self.nanos_per_byte);
             end.arrives_at = end.arrives_at.max(end.sent_at + ONE_WAY + jitter + lateness);
+            end.arrives_at = end.arrives_at.max(*self.held.get(&(from, to)).unwrap_or(&self.now));
             let End { arrives_at, connection, .. } = *end;
             self.schedule(arrives_at, to, event(connection));
         }
