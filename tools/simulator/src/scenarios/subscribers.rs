@@ -140,3 +140,17 @@ fn a_publisher_that_stops_in_good_order_closes_only_a_subscriber_that_has_missed
         assert_eq!(heard.0.load(Relaxed) > 0, is_closed);
     }
 }
+
+/// Through a cut the last round is lost too, and it is the publisher's silence that closes the subscriber.
+#[test]
+fn a_publishers_last_round_closes_a_subscriber_that_has_missed_the_message_before_it() {
+    let (mut run, heard) = subscribed(1);
+    run.cluster.network.blocked.push((2, Kind::Placement));
+    publish(&mut run);
+    assert_eq!(heard.0.load(Relaxed), 0);
+    run.cluster.network.blocked.clear();
+    let threads = &mut run.cluster.machines[0].process.as_mut().unwrap().threads;
+    threads.iter_mut().for_each(|it| _ = it.worker.stop_publishing());
+    run.pass(millis(100)).unwrap();
+    assert_told(&heard);
+}
