@@ -69,6 +69,7 @@
 | [pop-after-hang-up](pop-after-hang-up.md) | A blocking pop with over 64 KiB of input behind it never noticed that its client had gone, and took an element that then reached nobody. |
 | [pop-fills-spool](pop-fills-spool.md) | A client that reads its replies, but sends more behind a waiting pop than the node can keep on its disk, has commands refused. This bug is open. |
 | [pop-skips-first-key](pop-skips-first-key.md) | A pop that was second in line for its first key took from its second key, although the first had enough for both waiters. |
+| [prompt-failure-keeps-extra-time](prompt-failure-keeps-extra-time.md) | The commands behind a prompt failure kept the time that earlier successes had won, so one was answered after 3 seconds, and a failure now takes that time back. |
 | [prompt-refusal-counts-as-slow](prompt-refusal-counts-as-slow.md) | Two commands for a lost shard ended a slow load, although one did not. |
 | [proxied-pipeline-paid-twice](proxied-pipeline-paid-twice.md) | After a standstill, a proxy that ended TLS made one pipeline pass for many callers. |
 | [proxied-wide-commands-paid-twice](proxied-wide-commands-paid-twice.md) | A pipeline whose every command was one TLS record passed for many callers after a standstill. |

@@ -34,6 +34,8 @@ pub enum Depth {
     #[default]
     Short,
     Long,
+    /// Many bytes wait behind commands that go alone. That passes for a bulk load until a failure.
+    Backlogged,
     /// A bulk load, whose input counts as unread for as long as whole runs of it succeed.
     Bulk,
 }
@@ -46,6 +48,8 @@ pub struct Arrivals {
     reads: VecDeque<(u64, Instant)>,
     /// No command's time runs from before this.
     floor: Instant,
+    /// Nor from before this, which is the time that a pipeline has won only until its next failure.
+    loose_floor: Instant,
     /// How many times in a row the oldest command has been served, and when that run began.
     run: usize,
     run_began: Instant,
@@ -150,7 +154,7 @@ impl Arrivals {
 
     /// When the time of a command that was read at `read_at` began to run.
     pub fn begun(&self, read_at: Instant) -> Instant {
-        read_at.max(self.floor)
+        read_at.max(self.floor).max(self.loose_floor)
     }
 
     /// Takes the time of a poll, and whether the client has left its replies untaken since the last.
@@ -209,6 +213,8 @@ impl Arrivals {
             || is_far_ahead && self.slow_failures == 0
         {
             (self.floor, self.run) = (self.floor.max(self.run_began), 0);
+        } else if self.run >= PROMPT_RUN && self.depth == Depth::Backlogged {
+            (self.loose_floor, self.run) = (self.loose_floor.max(self.run_began), 0);
         }
         let needed = match self.has_write_without_id || !is_all_seen {
             // mutant: slow_pipeline_outlasts_its_client
@@ -218,7 +224,9 @@ impl Arrivals {
         };
         let may_recover = is_far_ahead && self.slow_failures == 1;
         if self.depth >= Depth::Long && self.successes >= needed || may_recover {
-            self.floor = self.floor.max(before(now, REQUEST_TIME - TIME_AT_HEAD));
+            // A load that is far ahead is to outlive a prompt refusal, so it keeps what it has won.
+            let floor = if is_far_ahead { &mut self.floor } else { &mut self.loose_floor };
+            *floor = before(now, REQUEST_TIME - TIME_AT_HEAD).max(*floor);
         }
     }
 
@@ -227,6 +235,8 @@ impl Arrivals {
     pub fn note_failure(&mut self, is_input_held: bool) {
         (self.run, self.successes, self.has_failed) = (0, 0, true);
         self.has_new_failure = true;
+        // mutant: failure_ends_time_at_head
+        self.loose_floor = Instant(0);
         self.has_held_up_input |= is_input_held;
     }
 
@@ -297,6 +307,32 @@ mod tests {
     #[test]
     fn a_whole_run_makes_a_load_forget_its_slow_failures() {
         assert_eq!(used_after(&[1, PROMPT_RUN, 1]), used_after(&[1]));
+    }
+
+    #[test]
+    fn a_prompt_failure_ends_a_long_pipelines_moment_at_the_head() {
+        for depth in [Depth::Long, Depth::Backlogged, Depth::Bulk] {
+            let (mut arrivals, now) = (Arrivals::default(), Instant(0) + REQUEST_TIME);
+            arrivals.note_depth(depth);
+            arrivals.note_served(1, false, true, now);
+            assert_eq!(now - arrivals.begun(Instant(0)), REQUEST_TIME - TIME_AT_HEAD);
+            arrivals.note_failure(false);
+            assert_eq!(now - arrivals.begun(Instant(0)), REQUEST_TIME);
+        }
+    }
+
+    #[test]
+    fn a_prompt_failure_takes_back_what_a_backlog_has_won_but_not_what_a_load_has() {
+        let used_after_failure = |depth| {
+            let (mut arrivals, now) = (Arrivals::default(), Instant(0) + REQUEST_TIME);
+            arrivals.note_depth(depth);
+            arrivals.note_served(PROMPT_RUN, false, true, now);
+            assert_eq!(arrivals.begun(Instant(0)), now);
+            arrivals.note_failure(false);
+            now - arrivals.begun(Instant(0))
+        };
+        assert_eq!(used_after_failure(Depth::Backlogged), REQUEST_TIME);
+        assert_eq!(used_after_failure(Depth::Bulk), Duration::ZERO);
     }
 
     #[test]

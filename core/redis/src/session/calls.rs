@@ -24,7 +24,7 @@ use crate::{
     reply::outcome::OVERLOADED,
 };
 
-/// Commands that go alone are not queued, so they make a bulk load when this much input is waiting.
+/// Commands that go alone are not queued, so they pass for a bulk load when this much input is waiting.
 const BULK_BACKLOG_BYTES: usize = BUFFER_BYTES / 4;
 
 impl Session {
@@ -134,7 +134,7 @@ impl Session {
             if self.has_served && !self.needs_input() { self.parser.backlog() } else { 0 };
         self.arrivals.note_depth(match self.pipeline.len() {
             queued if queued > BULK_LOAD_DEPTH || self.pipeline.is_full() => Depth::Bulk,
-            _ if waiting_bytes > BULK_BACKLOG_BYTES => Depth::Bulk,
+            _ if waiting_bytes > BULK_BACKLOG_BYTES => Depth::Backlogged,
             queued if queued > PROMPT_RUN || waiting_bytes > LONG_BACKLOG_BYTES => Depth::Long,
             _ => Depth::Short,
         });
