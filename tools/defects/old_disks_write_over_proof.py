@@ -17,13 +17,13 @@ from power_cut_bad_disk import Machines
 from rig import CONTROL, SetUpFailed, failed, judge, require
 
 # The map's voters are all but the third.
-PAIR, THIRD, OUTSIDER = (0, 1), 2, 3
+PAIR, THIRD, OUTSIDER = (1, 5), 2, 3
 
 
 def check():
     with Machines(size=6, shards=2, memory_mib=256) as cluster:
         cluster.settle()
-        tag, client = cluster.tags[0], cluster.client(OUTSIDER)
+        tag, client = cluster.tags[1], cluster.client(OUTSIDER)
         if set(cluster.locate(tag)[2]) != {*PAIR, THIRD}:
             raise SetUpFailed("the shard is on other nodes")
         cluster.stop(THIRD)
