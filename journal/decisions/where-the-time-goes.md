@@ -220,3 +220,68 @@ The first run below asked again what the last two sections asked. These were wri
 1. Do 40 machines hold 400,000 trades a second for two minutes, with all 40 million players and default settings?
 2. What do `fabric` and `limit` need on those same machines?
 3. Does the load succeed a second time?
+
+### The answers
+
+**One machine is now 2.2 times as fast as `b6749427`. Forty machines load 40 million players, but do not yet hold 400,000 trades a second.** One set of machines nearly held it for 20 seconds, and committed 591,000 of 600,000. On a weaker set, 19% failed over two minutes.
+
+### On one machine
+
+`b6749427` and `7a3177ba` ran three times in turn on a quiet 32-core AMD EPYC, with thin link-time optimisation. The counts are those of `scripts/trade-cost`.
+
+| | `b6749427` | now | ratio of medians | required; aim |
+|---|--:|--:|--:|--:|
+| instructions for a trade | 289,800 | 120,200 | | 130,000; 80,000 |
+| instruction-cache misses | 9,620 | 2,290 | | 3,500; 1,000 |
+| the ceiling on 3 × 4 cores, thousands a second | 61, 62, 71 | 139, 139, 144 | 2.2 | 2; 4 |
+| µs a trade there | 185, 185, 159 | 83, 82, 79 | 0.44 | 0.5; 0.25 |
+| of that, the workers | 145, 146, 127 | 65, 65, 62 | 0.45 | |
+| of that, the log and the engine | 41, 39, 32 | 19, 18, 17 | 0.45 | 0.55; 0.3 |
+| µs with 480 shards | 352, 324, 308 | 151, 134, 147 | 0.45 | |
+| µs with shared connections | 176, 186, 172 | 122, 110, 110 | 0.63 | 0.6; 0.35 |
+| µs with plain connections | 304, 302, 282 | 200, 195, 200 | 0.66 | 0.6; 0.35 |
+| µs on 12 nodes at 500 a second each | 1,746, 1,691, 1,686 | 623, 561, 606 | 0.36 | 0.4; 0.15 |
+
+The last row's p99 was 22 ms for trades and 8 ms for reads, so the reads are over their budget of 5 ms. The prototype needs 20 µs at the ceiling, so a trade still costs four times its limit.
+
+An earlier build of the same day was measured once more in two ways. When one node of nine was cut to a third of a core, the p99 went from 20 to 29 ms, nothing failed, and four leaders moved. When wallets did not fit in memory, it committed 16,000 a second against 11,400.
+
+### Forty machines of 8 cores, with 40 million players
+
+There were 20 generators, routed clients with `ASYNC` that resend, three zones, no filler and default settings. **Each column is one run.** The first set ran `29046a01`, with thin link-time optimisation, for 12 or 20 seconds. The second ran the release build of `7a3177ba`, for 120 seconds and then 20, and both of those runs are void by the generator's rule.
+
+| machines, and trades offered a second | first: 60,000 | 200,000 | 400,000 | 600,000 | second: 400,000 | 600,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| committed | 60,100 | 200,700 | 401,100 | 591,200 | 332,600 | 413,200 |
+| trade, median / p99 ms | 44 / 143 | 61 / 266 | 79 / 399 | 116 / 4,014 | 367 / 4,915 | 1,270 / 4,981 |
+| read | 16 / 80 | 23 / 128 | 29 / 416 | 40 / 4,014 | 137 / 4,850 | 537 / 4,948 |
+| bare round trip | 3 / 34 | 5 / 29 | 5 / 54 | 5 / 56 | 12 / 159 | 14 / 144 |
+| failed | none | none | 0.46% | 2.0% | 19% | 37% |
+| **µs a trade** | **688** | **391** | **280** | **253** | **583** | **499** |
+| the median read through half of the nodes; nine in ten; the last | 10; 15; 31 | 13; 29; 56 | 19; 43; 95 | 34; 211; 1,458 | 90; 393; 899 | 158; 728; 1,166 |
+
+**The limit.** On the second set, `fabric` with a real log carried 600,000 at 42 / 393, 47 / 444 and 49 / 606 ms, and lost 0.04 to 0.17%. It was not run on the first set. `limit` did not start, since a port was still in use, so its figures are still those of the first tables: 130, 70 and 60 µs at the three lower rates.
+
+| the median machine of the first set | 60,000 | 200,000 | 400,000 | 600,000 |
+|---|--:|--:|--:|--:|
+| cores: the node; everything else; idle; stolen | 0.9; 1.6; 4.6; 0.4 | 1.7; 1.6; 3.5; 0.8 | 2.6; 1.7; 2.8; 0.5 | 3.7; 1.6; 2.0; 0.4 |
+| workers: running; waiting for a core | 0.7; 0.1 | 1.4; 0.5 | 2.0; 0.8 | 2.9; 1.2 |
+| the disk was busy for | 13% | 16% | 20% | 20% |
+| MB, and thousands of packets, sent | 14; 17 | 39; 20 | 72; 19 | 104; 17 |
+| thousands of turns; syncs; messages; refusals | 6.1; 0.4; 59; 0 | 5.7; 0.4; 134; 0 | 5.6; 0.4; 229; 0 | 4.9; 0.4; 325; 0.8 |
+| the median trade's ms: preparing; deciding; admission | 25; 12; 0 | 35; 20; 0 | 44; 27; 1 | 90; 40; 14 |
+| the slowest fiftieth: the same | 85; 14; 0 | 121; 22; 1 | 146; 35; 10 | 559; 65; 156 |
+
+- **The median machine has room, and the last ones fail the run.** On the first set at 400,000, nine machines in ten refused almost nothing, and the worst refused 60,000 requests a second. One that refused 48,000 kept its 12 leaders.
+- **Refusals still feed themselves.** On the second set, hosts took up to 4.7 cores. From the first seconds the median node refused 17,000 to 34,000 requests a second, and the worst over 200,000. Its workers then ran 4 cores, which is twice what the same rate took on the first set. The figures were level for 100 seconds, so this is not a decay. No profile of that state was taken, and that is the next thing to do.
+- Cold keys no longer matter at this size. A node made 10 to 40 slow loads a second, where it had made one for each trade.
+- The profile at 600,000 is still flat. The workers' own code takes 64%, and `memmove` is its largest part, with 6%.
+
+| phase | half of the generators | 90% | the last | what happened |
+|---|--:|--:|--:|---|
+| loading, first set | 88 s | 97 s | 161 s | It succeeded. One engine reached 15.8 GB and filled its disk for a while, so eight replicas moved. Leaders changed about 200 times. The median machine ran 3.5 cores, of which 1.3 flushed and compacted, and wrote 457 MB a second. |
+| loading, second set | 148 s | 166 s | 208 s | It succeeded, with no full disk and no move. Leaders changed between 225 and 434 times, by the logs' minutes. |
+| checking, first set | 55 s | 55 s | 56 s | Every coin and all 1.6 billion items were right, with `--recorded-listings` and one ID in 20. |
+| checking, second set | | | | It was stopped unfinished after 150 s, so **that set's answers are unchecked.** The nodes' counters suggest that it spent its first minute on the IDs that the failed runs had left in doubt. |
+
+The network could carry a load in about 75 s [E].
