@@ -1,6 +1,6 @@
 //! Where a backup's files are kept: a directory, or a prefix in a bucket of S3-compatible storage.
 //!
-//! Files are written and read whole. Directories do not go through `object_store`, which cannot make
+//! Files are written whole, and read whole or by their parts. Directories do not go through `object_store`, which cannot make
 //! its files private to their owner.
 //!
 //! A file is replaced only by **compare-and-swap**. So neither an upload that arrives late nor
@@ -10,7 +10,8 @@ use std::{
     fmt,
     fs::{self, DirBuilder, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    ops::Range,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -198,6 +199,39 @@ impl Store {
         written.with_context(|| format!("cannot write {self}/{name}"))
     }
 
+    /// As [`Store::write`], for a file whose parts can each be read alone. Returns where they lie.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub fn write_parts(&self, name: &str, parts: &[Vec<u8>]) -> Result<Vec<Range<u64>>> {
+        let mut end = 0;
+        let place = |part: &Vec<u8>| {
+            end..{
+                end += part.len() as u64;
+                end
+            }
+        };
+        let places = parts.iter().map(place).collect();
+        self.write(name, &parts.concat()).map(|()| places)
+    }
+
+    /// Reads neighbouring parts of a file, in their order. Returns `None` if there is no such file.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub fn read_parts(&self, name: &str, places: &[Range<u64>]) -> Result<Option<Vec<Vec<u8>>>> {
+        let (Some(first), Some(last)) = (places.first(), places.last()) else {
+            return Ok(Some(Vec::new()));
+        };
+        let (start, end) = (first.start, last.end);
+        let bytes = match &self.bucket {
+            Some(bucket) => self.retry(|| bucket.read_range(name, start..end)),
+            None => read_range(&self.location.join(name), start..end),
+        };
+        let Some(bytes) = bytes.with_context(|| format!("cannot read {self}/{name}"))? else {
+            return Ok(None);
+        };
+        ensure!(bytes.len() as u64 == end - start, "{self}/{name} is damaged or cut short");
+        let part = |it: &Range<u64>| &bytes[(it.start - start) as usize..(it.end - start) as usize];
+        Ok(Some(places.iter().map(|it| part(it).to_vec()).collect()))
+    }
+
     /// Replaces a file atomically and durably, if it is still `old`, and otherwise fails with
     /// [`Superseded`]. A file must never return to contents that it has had. No two writers may have
     /// the same `writer`.
@@ -278,6 +312,18 @@ impl Bucket {
         match self.run(read) {
             Err(error @ Error::NotFound { .. }) if !has_code(&error, NO_BUCKET) => Ok(None),
             result => result.map(Some).map_err(classify),
+        }
+    }
+
+    fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Vec<u8>>> {
+        match self.run(self.client.get_range(&self.prefix.clone().join(name), range.clone())) {
+            // HTTP lets a server answer with the whole object.
+            Err(error) if error.to_string().contains("non-partial response") => {
+                let range = range.start as usize..range.end as usize;
+                Ok(self.read(name)?.map(|it| it.contents.get(range).unwrap_or_default().into()))
+            }
+            Err(error @ Error::NotFound { .. }) if !has_code(&error, NO_BUCKET) => Ok(None),
+            result => result.map(|bytes| Some(bytes.into())).map_err(classify),
         }
     }
 
@@ -425,6 +471,17 @@ fn create_durably(path: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) ->
         }
         result => result,
     })
+}
+
+/// Returns no bytes if the file ends before the range does.
+fn read_range(path: &Path, range: Range<u64>) -> Result<Option<Vec<u8>>> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, range.start)) {
+        Ok(()) => Ok(Some(bytes)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(Some(Vec::new())),
+        Err(error) => Err(error.into()),
+    }
 }
 
 fn sync_names(directory: &Path) -> io::Result<()> {

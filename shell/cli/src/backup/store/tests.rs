@@ -235,3 +235,17 @@ fn the_name_of_each_new_directory_is_synced() {
     create_durably(&root.join("backups/monday"), note).unwrap();
     assert_eq!(synced[..2], [root.join("backups"), root]);
 }
+
+#[test]
+fn the_parts_of_a_file_are_read_alone_even_from_a_server_that_ignores_ranges() {
+    let directory = tempfile::tempdir().unwrap();
+    for store in [Store::open(directory.path().into()).unwrap(), bucket().0] {
+        let parts = [&b"axe"[..], b"sword", b"bow"].map(Vec::from);
+        let places = store.write_parts("pack", &parts).unwrap();
+        assert_eq!(store.read_parts("pack", &places[1..]).unwrap().unwrap(), parts[1..]);
+        assert_eq!(store.read_parts("none", &places).unwrap(), None);
+        store.write("short", b"axeswo").unwrap();
+        let error = store.read_parts("short", &places[1..2]).unwrap_err().to_string();
+        assert!(error.ends_with("is damaged or cut short"), "{error}");
+    }
+}
