@@ -5,6 +5,7 @@
 
 mod leader_state;
 mod leader_transfer;
+mod outlet;
 mod pipelining;
 mod quorum_recovery;
 
@@ -18,15 +19,16 @@ use tallyport_model::{
     disk::{DiskCompletion, DiskCondition},
     placement::{Assignment, LeaderStatus, Participation, StallCause},
     protocol::{Attempt, Confirmation, LeaderAck, ToCoordinator, ToShard},
-    records::{FlatRaft, ToShardRef},
+    records::{RaftRef, ToShardRef},
     replication, verify,
 };
-use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
+use tallyport_replication::{Effect as RaftEffect, Group, News, Outlet, Report as RaftReport};
 use tallyport_shard as shard;
 
 use self::{
     leader_state::LeaderState,
     leader_transfer::{OutgoingTransfer, WarmUp},
+    outlet::GroupOutlet,
     pipelining::Pipelining,
     quorum_recovery::{HeldInspection, Inspector},
 };
@@ -195,27 +197,44 @@ impl Replica {
         self.raft.participation() == Participation::Diverged
     }
 
+    /// Says whether the replica needs a visit.
     #[inline(always)]
+    pub fn receive_flat(
+        &mut self,
+        from: NodeId,
+        message: &RaftRef,
+        ctx: &mut WorkerContext,
+    ) -> bool {
+        let _activity = self.enter();
+        self.may_hear(message.term)
+            && self.raft.receive_flat(from, message, &mut GroupOutlet(self.group, ctx))
+    }
+
     pub fn receive_raft_message(&mut self, from: NodeId, message: replication::Message) {
         let _activity = self.enter();
-        // A rebuilt group must overwrite nothing here before the log has been compared with its cut.
-        if message.term <= self.last_known_term {
+        if self.may_hear(message.term) {
             self.raft.receive(from, message);
         }
+    }
+
+    /// A rebuilt group must overwrite nothing here before the log has been compared with its cut.
+    #[inline]
+    fn may_hear(&self, term: u64) -> bool {
+        term <= self.last_known_term
     }
 
     /// Gives a completion to the part that asked for it: an inspection, the leader, or else Raft.
     #[inline]
     pub fn disk_done(&mut self, replica: ReplicaId, done: DiskCompletion, ctx: &mut WorkerContext) {
-        let _activity = self.enter();
         match done {
-            DiskCompletion::Appended { .. } => self.raft.disk_done(replica, done),
+            DiskCompletion::Appended { write, .. } => self.raft.on_appended(replica, write),
             done => self.engine_done(replica, done, ctx),
         }
     }
 
     #[inline(never)]
     fn engine_done(&mut self, replica: ReplicaId, done: DiskCompletion, ctx: &mut WorkerContext) {
+        let _activity = self.enter();
         match done {
             done if replica == self.id() && self.is_for_inspector(&done) => {
                 self.continue_inspection(done, ctx);
@@ -359,18 +378,22 @@ impl Replica {
             || self.raft.report().membership.voters == [self.id()]
     }
 
-    /// The start of a turn: runs timers, and acts on what has arrived.
-    pub fn wake(&mut self, ctx: &mut WorkerContext) {
+    /// The start of a turn: runs timers, and acts on what has arrived. Says whether the replica serves, and
+    /// so has a part in the rest of the turn.
+    #[inline(always)]
+    pub fn wake(&mut self, ctx: &mut WorkerContext) -> bool {
         let _activity = self.enter();
         let now = ctx.router.now();
         // An election comes first, so that a new leader has its target before it moves any replica.
-        self.route_raft_effects(ctx);
+        if self.raft.has_queued_effects() {
+            self.carry_out_raft_effects(ctx);
+        }
         let leader = self.leader_state.leader();
         self.raft.postpone_transfer(
             leader.is_some_and(|it| it.is_timing_an_anchor() || it.is_copying(now)),
         );
         self.raft.note_pins(leader.is_some_and(shard::Leader::has_client_pins));
-        self.raft.turn(now);
+        self.raft.turn(now, &mut GroupOutlet(self.group, ctx));
         if self.leader_state.is_child() {
             self.raft.checkpoint_now();
         }
@@ -384,6 +407,7 @@ impl Replica {
         if !self.pending.is_empty() {
             self.serve_pending(ctx);
         }
+        self.leader_state.is_serving()
     }
 
     /// Whether a succession, a leader transfer, a split or a recovery is under way.
@@ -449,7 +473,7 @@ impl Replica {
 
     #[inline]
     pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
-        if self.leads_shard() {
+        if self.leader_state.has_effects() {
             let _activity = self.enter();
             self.leader_state.route_effects(ctx, quick_load);
         }
@@ -479,7 +503,7 @@ impl Replica {
                 ctx.router.counters.entries += 1;
                 ctx.router.counters.entry_bytes += batch.len() as u64;
                 self.entry_pipelining.note_begun(now);
-                self.raft.propose(batch);
+                self.raft.propose(batch, &mut GroupOutlet(self.group, ctx));
             }
             if is_last {
                 self.raft.start_leader_transfer();
@@ -491,7 +515,7 @@ impl Replica {
         {
             self.round_pipelining.note_begun(now);
             self.raft.set_round_grace(ctx.router.grace() / 2);
-            self.raft.confirm(now);
+            self.raft.confirm(now, &mut GroupOutlet(self.group, ctx));
             // A shard's only voter hears from nobody, so its round cannot show that it has slept.
             if self.raft.rounds_in_flight() == 0 {
                 // mutant: sole_voter_sleep_unseen
@@ -505,8 +529,10 @@ impl Replica {
     /// Passes Raft's messages and disk work to the router, and its news to the leader state.
     #[inline]
     fn route_raft_effects(&mut self, ctx: &mut WorkerContext) {
-        if self.raft.has_effects() {
-            self.carry_out_raft_effects(ctx);
+        match self.raft.take_news() {
+            Some(News { committed: 0, confirmed: 0 }) => {}
+            Some(news) => self.leader_state.take_news(news, ctx),
+            None => self.carry_out_raft_effects(ctx),
         }
     }
 
@@ -517,11 +543,6 @@ impl Replica {
         let id = self.id();
         for effect in self.raft.effects() {
             match effect {
-                RaftEffect::Send { to: node, ref message }
-                    if let Some(flat) = FlatRaft::of(message) =>
-                {
-                    ctx.router.send_flat(endpoint, Address { node, endpoint }, &flat);
-                }
                 RaftEffect::Send { to: node, message } => {
                     ctx.router.send(
                         endpoint,
@@ -529,10 +550,7 @@ impl Replica {
                         Message::Replication(message),
                     );
                 }
-                RaftEffect::Disk(request) => {
-                    ctx.metrics_sampler.note_disk_request(&request, ctx.router.now());
-                    ctx.router.emit(Effect::Disk(request));
-                }
+                RaftEffect::Disk(request) => GroupOutlet(self.group, ctx).write(request),
                 RaftEffect::Event(event) => ctx.router.record(event),
                 RaftEffect::Elected => {
                     elected = true;
@@ -548,11 +566,7 @@ impl Replica {
                 }
                 RaftEffect::Committed(count) => self.leader_state.committed(count, ctx),
                 RaftEffect::Stored(count) => self.leader_state.stored(count),
-                RaftEffect::Confirmed(count) => {
-                    if let Some(leader) = self.leader_state.leader_mut() {
-                        leader.confirmed(count);
-                    }
-                }
+                RaftEffect::Confirmed(count) => self.leader_state.confirmed(count),
                 // A disk that the map has refused may have served in the map's group first. That must
                 // not count against the right disk, when an operator has put it back.
                 RaftEffect::OldDisk if self.group == GroupId::MAP && ctx.is_run_witnessed => {

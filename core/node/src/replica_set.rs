@@ -26,6 +26,7 @@ use tallyport_model::{
     placement::Role,
     prefetch,
     protocol::LeaderAck,
+    records::RaftRef,
     replication, verify,
 };
 use tallyport_placement::{PlacementView, ReplicaAssignment, RunStatus};
@@ -149,8 +150,22 @@ impl ReplicaSet {
         Some(self.running.get_mut(&group)?.touch(group, &mut self.touched))
     }
 
-    /// Gives a replica a message of Raft's, whose entries are charged before the next is taken.
+    /// Gives a replica a flat message of Raft's, whose entry is charged before the next is taken.
     #[inline(always)]
+    pub fn receive_flat(
+        &mut self,
+        group: GroupId,
+        from: NodeId,
+        message: &RaftRef,
+        ctx: &mut WorkerContext,
+    ) {
+        let Some(slot) = self.running.get_mut(&group) else { return };
+        if slot.within_budget(&mut self.log_budget, |it| it.receive_flat(from, message, ctx)) {
+            slot.touch(group, &mut self.touched);
+        }
+    }
+
+    /// The same for any other.
     pub fn receive_raft_message(
         &mut self,
         group: GroupId,
@@ -181,19 +196,34 @@ impl ReplicaSet {
         self.running.iter_mut().map(|(&group, slot)| slot.touch(group, &mut self.touched))
     }
 
-    /// The start of a turn, for every replica that got input or whose timer is due.
+    /// The start of a turn, for every replica that got input or whose timer is due. Afterwards only those
+    /// that serve count as touched, since the others have done all that they will.
     pub fn wake(&mut self, ctx: &mut WorkerContext) {
+        if self.next_timer().is_some_and(|timer| timer <= ctx.router.now()) {
+            self.touch_due(ctx.router.now());
+        }
+        let mut serving = 0;
+        for nth in 0..self.touched.len() {
+            let group = self.touched[nth];
+            let slot = self.running.get_mut(&group).expect("only the running are touched");
+            if slot.within_budget(&mut self.log_budget, |replica| replica.wake(ctx)) {
+                (self.touched[serving], serving) = (group, serving + 1);
+            } else {
+                self.end_visit(group);
+            }
+        }
+        self.touched.truncate(serving);
+    }
+
+    #[inline(never)]
+    fn touch_due(&mut self, now: Instant) {
         while let Some(&(timer, group)) = self.timers.first()
-            && timer <= ctx.router.now()
+            && timer <= now
         {
             self.timers.pop_first();
             let slot = self.running.get_mut(&group).expect("timers end with their replica");
             slot.timer = None;
             slot.touch(group, &mut self.touched);
-        }
-        for group in &self.touched {
-            let slot = self.running.get_mut(group).expect("only the running are touched");
-            slot.within_budget(&mut self.log_budget, |replica| replica.wake(ctx));
         }
     }
 
@@ -210,21 +240,36 @@ impl ReplicaSet {
 
     /// The end of a turn. Afterwards no replica counts as touched.
     pub fn flush(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
-        for group in self.touched.drain(..) {
+        for nth in 0..self.touched.len() {
+            let group = self.touched[nth];
             let slot = self.running.get_mut(&group).expect("only the running are touched");
-            slot.touched = false;
             slot.within_budget(&mut self.log_budget, |replica| replica.flush(ctx, quick_load));
-            self.engine_lags |= slot.replica.raft.engine_lags(self.log_budget.is_nearly_spent());
-            // mutant: ack_change_noted
-            self.has_ack_changed |= slot.has_new_ack();
-            let deadline = slot.replica.deadline();
-            if slot.timer.is_none_or(|timer| deadline < timer) {
-                if let Some(later) = slot.timer.replace(deadline) {
-                    self.timers.remove(&(later, group));
-                }
-                self.timers.insert((deadline, group));
-            }
+            self.end_visit(group);
         }
+        self.touched.clear();
+    }
+
+    /// Takes note of how a replica now stands. The caller takes it from among the touched.
+    #[inline(never)]
+    fn end_visit(&mut self, group: GroupId) {
+        let slot = self.running.get_mut(&group).expect("only the running are touched");
+        slot.touched = false;
+        self.engine_lags |= slot.replica.raft.engine_lags(self.log_budget.is_nearly_spent());
+        // mutant: ack_change_noted
+        self.has_ack_changed |= slot.has_new_ack();
+        let deadline = slot.replica.deadline();
+        if slot.timer.is_none_or(|timer| deadline < timer) {
+            let later = slot.timer.replace(deadline);
+            self.move_timer(group, later, deadline);
+        }
+    }
+
+    #[inline(never)]
+    fn move_timer(&mut self, group: GroupId, old: Option<Instant>, new: Instant) {
+        if let Some(old) = old {
+            self.timers.remove(&(old, group));
+        }
+        self.timers.insert((new, group));
     }
 
     /// Whether any replica's ack may have changed since the last call. Only the touched are looked at.
@@ -563,10 +608,15 @@ impl ReplicaSlot {
 
     /// Runs `work` on the replica, and charges the budget for the change in its log's memory.
     #[inline(always)]
-    fn within_budget(&mut self, budget: &mut LogBudget, work: impl FnOnce(&mut Replica)) {
+    fn within_budget<T>(
+        &mut self,
+        budget: &mut LogBudget,
+        work: impl FnOnce(&mut Replica) -> T,
+    ) -> T {
         budget.constrain(&mut self.replica);
-        work(&mut self.replica);
+        let result = work(&mut self.replica);
         budget.recharge(&mut self.log_bytes, self.replica.raft.memory());
+        result
     }
 
     fn touch(&mut self, group: GroupId, touched: &mut Vec<GroupId>) -> &mut Replica {

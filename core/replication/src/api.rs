@@ -7,6 +7,7 @@ use tallyport_model::{
     GroupId, NodeId, ReplicaId,
     disk::{DiskRequest, Evidence, Membership, Position, Site},
     event::Event,
+    records::RaftRef,
     replication::{Health, Message},
 };
 
@@ -59,6 +60,34 @@ pub enum Effect {
     /// This disk has forgotten something that it promised. The replica stays silent from now on;
     /// the node must come back as a new node, once the cluster can do without this disk.
     OldDisk,
+}
+
+/// Where a group puts its routine messages and writes. These come before any [`Effect`] that has yet to be taken.
+pub trait Outlet {
+    /// Does what [`Effect::Send`] asks.
+    fn send(&mut self, message: &RaftRef);
+
+    /// Does what [`Effect::Disk`] asks.
+    fn write(&mut self, request: DiskRequest);
+}
+
+impl Outlet for Vec<Effect> {
+    fn send(&mut self, message: &RaftRef) {
+        self.push(Effect::Send { to: message.to.node(), message: message.to_message() });
+    }
+
+    fn write(&mut self, request: DiskRequest) {
+        self.push(Effect::Disk(request));
+    }
+}
+
+/// The counts of an [`Effect::Committed`] and an [`Effect::Confirmed`] that come after all other effects.
+/// Each is zero if there is none.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each is named after its effect")]
+pub struct News {
+    pub committed: u64,
+    pub confirmed: u64,
 }
 
 /// One replica's view of its group.

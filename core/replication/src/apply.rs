@@ -33,6 +33,8 @@ pub(crate) struct Applier {
     applied: Option<Position>,
     /// The next checkpoint, if anything has been gathered for it.
     next: Option<Gathered>,
+    /// How many bodies it is given room for, which is a few more than the last one had.
+    usual_bodies: usize,
     pending: VecDeque<Checkpoint>,
     /// The bytes in `next` and `pending` together.
     unstored_bytes: usize,
@@ -150,7 +152,7 @@ impl Applier {
             false => 0,
         };
         let next = self.next.get_or_insert_with(|| Gathered {
-            bodies: Vec::new(),
+            bodies: Vec::with_capacity(self.usual_bodies),
             bytes: 0,
             due: ctx.age + ctx.tuning.checkpoint_interval,
         });
@@ -183,6 +185,7 @@ impl Applier {
     #[inline(never)]
     pub fn checkpoint(&mut self, ctx: &mut Context) {
         let (Some(next), Some(position)) = (self.next.take(), self.applied) else { return };
+        self.usual_bodies = (next.bodies.len() * 3 / 2).min(MAX_PAGE_ENTRIES as usize);
         self.pending.push_back(Checkpoint {
             index: position.index,
             bytes: next.bytes,

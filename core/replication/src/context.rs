@@ -14,7 +14,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    api::{Effect, Tuning},
+    api::{Effect, News, Tuning},
     log::Log,
     quorum,
     raft::{Progress, Raft},
@@ -26,6 +26,7 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub rng: fastrand::Rng,
     pub effects: Vec<Effect>,
+    pub news: News,
     /// Time as counted in ticks, so that a pause of this process times nothing out.
     pub age: Instant,
     pub raft: Raft,
@@ -110,9 +111,19 @@ impl Context {
     }
 
     #[inline]
+    pub fn disk_request(&self, work: DiskOp) -> DiskRequest {
+        DiskRequest::Replica { group: self.group, replica: self.replica, work }
+    }
+
     pub fn ask_disk(&mut self, work: DiskOp) {
-        let request = DiskRequest::Replica { group: self.group, replica: self.replica, work };
-        self.effects.push(Effect::Disk(request));
+        self.effects.push(Effect::Disk(self.disk_request(work)));
+    }
+
+    /// Turns the news into effects, so that it comes before any later ones.
+    pub fn queue_news(&mut self) {
+        let News { committed, confirmed } = std::mem::take(&mut self.news);
+        self.effects.extend((committed > 0).then_some(Effect::Committed(committed)));
+        self.effects.extend((confirmed > 0).then_some(Effect::Confirmed(confirmed)));
     }
 
     pub fn log_event(&mut self, event: Event) {

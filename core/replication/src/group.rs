@@ -9,6 +9,7 @@ mod persisting;
 mod receiving;
 mod snapshotting;
 mod startup;
+mod steady;
 mod verifying_disk;
 
 use std::{time::Duration, vec::Drain};
@@ -22,8 +23,9 @@ use tallyport_model::{
 };
 
 use crate::{
-    api::{Effect, Report, Tuning},
+    api::{Effect, News, Outlet, Report, Tuning},
     apply::Applier,
+    arena::Arena,
     context::Context,
     disk_space::{self, DiskSpace},
     disk_verification::DiskStatus,
@@ -58,6 +60,8 @@ pub struct Group {
     last_heartbeat: u64,
     wants_turn: bool,
 
+    owed: steady::Owed,
+    arena: Arena,
     writer: LogWriter,
     applier: Applier,
     retention: LogRetention,
@@ -87,20 +91,23 @@ pub struct Group {
 
 impl Group {
     /// Takes the result of disk work. A result for an earlier replica of this group is ignored.
-    #[inline]
     pub fn disk_done(&mut self, replica: ReplicaId, done: DiskCompletion) {
-        if replica == self.ctx.replica {
+        if let DiskCompletion::Appended { write, .. } = done {
+            self.on_appended(replica, write);
+        } else if replica == self.ctx.replica {
             self.wants_turn = true;
-            match done {
-                DiskCompletion::Appended { write, .. } => self.on_appended(WriteId(write)),
-                done => self.on_engine_or_read(done),
-            }
+            self.on_engine_or_read(done);
         }
     }
 
-    fn on_appended(&mut self, write: WriteId) {
-        self.writer.on_durable(&mut self.ctx, write);
-        self.observe_raft();
+    /// The same for a [`DiskCompletion::Appended`].
+    #[inline]
+    pub fn on_appended(&mut self, replica: ReplicaId, write: u64) {
+        if replica == self.ctx.replica {
+            self.wants_turn = true;
+            self.writer.on_durable(&mut self.ctx, WriteId(write));
+            self.observe_raft();
+        }
     }
 
     #[inline(never)]
@@ -129,17 +136,20 @@ impl Group {
 
     /// Does all that the inputs since the last turn call for, and whatever has fallen due.
     #[inline]
-    pub fn turn(&mut self, now: Instant) {
-        if now >= self.deadline() && !self.disk_status.is_stopped() {
-            self.take_turn(now);
+    pub fn turn(&mut self, now: Instant, out: &mut impl Outlet) {
+        if (self.wants_turn || now >= self.deadline()) && !self.disk_status.is_stopped() {
+            self.take_turn(now, out);
         }
     }
 
-    fn take_turn(&mut self, now: Instant) {
+    #[inline(never)]
+    fn take_turn(&mut self, now: Instant, out: &mut impl Outlet) {
         self.tick_if_due(now);
         self.campaign_if_due();
-        self.widen_read_index_if_due(now);
+        self.widen_read_index_if_due(now, out);
+        self.accept_entries(out);
         self.apply();
+        self.write_entries(out);
         self.checkpoint_if_due();
         self.flush();
         self.shorten_tail();
@@ -165,10 +175,15 @@ impl Group {
 
     /// Whether the group has a settled leader, and has logged nothing for a while. Its ticks then run
     /// together once in each heartbeat interval, which spares the thread two wake-ups in three.
+    #[inline]
     fn is_idle(&self) -> bool {
+        self.ctx.last_index() == self.log_end.0 && self.has_long_been_settled()
+    }
+
+    #[inline(never)]
+    fn has_long_been_settled(&self) -> bool {
         let ctx = &self.ctx;
-        ctx.last_index() == self.log_end.0
-            && ctx.committed() == self.log_end.0
+        ctx.committed() == self.log_end.0
             && ctx.age - self.log_end.1 >= IDLE_AFTER
             && ctx.leader().is_some()
             && matches!(self.disk_status, DiskStatus::Verified)
@@ -215,6 +230,9 @@ impl Group {
         } else {
             self.writer.save_commit(&self.ctx);
         }
+        if self.ctx.age - self.log_end.1 >= IDLE_AFTER {
+            self.arena = Arena::default();
+        }
         self.applier.tick();
         self.tick_recovery();
         // mutant: incarnation_announced
@@ -226,15 +244,21 @@ impl Group {
     }
 
     /// Takes the effects so far, which the owner must carry out in order.
-    #[inline]
     pub fn effects(&mut self) -> Drain<'_, Effect> {
+        self.ctx.queue_news();
         self.ctx.effects.drain(..)
     }
 
-    /// Whether there are effects to take.
+    /// Whether it has any effect that is not [news](Group::take_news).
     #[inline]
-    pub fn has_effects(&self) -> bool {
+    pub fn has_queued_effects(&self) -> bool {
         !self.ctx.effects.is_empty()
+    }
+
+    /// Takes the effects in their short form, if they have one. Otherwise they must be [taken](Group::effects) in full.
+    #[inline]
+    pub fn take_news(&mut self) -> Option<News> {
+        self.ctx.effects.is_empty().then(|| std::mem::take(&mut self.ctx.news))
     }
 
     /// This replica's own ID.
@@ -371,15 +395,21 @@ impl Group {
         self.message_in(self.health(), to, term, body)
     }
 
-    /// The same, for a caller that already knows this replica's health.
+    /// What a replica in this health says of itself to another.
     #[inline]
-    fn message_in(&self, health: Health, to: ReplicaId, term: u64, body: Body) -> Message {
-        let health = match health {
+    fn health_for(&self, health: Health, to: ReplicaId) -> Health {
+        match health {
             // mutant: reserve_only_if_needed
             Health::Full if self.can_leave_behind(to) => Health::Busy,
             Health::Full if self.leadership.is_none() => self.disk_space.health_if_full(),
             health => health,
-        };
+        }
+    }
+
+    /// A message, for a caller that already knows this replica's health.
+    #[inline]
+    fn message_in(&self, health: Health, to: ReplicaId, term: u64, body: Body) -> Message {
+        let health = self.health_for(health, to);
         let incarnation = self.incarnations.own();
         let known = self.incarnations.to_send_with(&self.ctx, to, &body);
         Message { from: self.ctx.replica, to, term, health, incarnation, known, body }

@@ -24,6 +24,7 @@ use std::collections::BTreeMap;
 use tallyport_model::{
     ReplicaId,
     disk::{EntryKind, Position},
+    records::{KnownRef, RaftRef},
     replication::{Body, KnownIncarnations},
 };
 
@@ -74,6 +75,38 @@ impl Incarnations {
     #[inline]
     pub fn known(&self, replica: ReplicaId) -> u64 {
         self.highest.0.get(&replica).copied().unwrap_or(0)
+    }
+
+    /// Whether no claim is under way here, by this replica, `own`, or by any other.
+    #[inline(always)]
+    pub fn is_settled(&self, own: ReplicaId) -> bool {
+        self.highest.0.is_empty() || self.has_no_claim(own)
+    }
+
+    #[inline(never)]
+    fn has_no_claim(&self, own: ReplicaId) -> bool {
+        self.granted_to.is_empty() && self.known(own) <= self.own
+    }
+
+    /// The numbers that go with an append or an acceptance, while it [is settled](Incarnations::is_settled).
+    #[inline(always)]
+    pub fn all(&self) -> KnownRef<'_> {
+        // mutant: short_path_sends_numbers
+        if self.highest.0.is_empty() { KnownRef::None } else { KnownRef::Written(&self.highest) }
+    }
+
+    /// Whether a message is from its sender's latest incarnation, and brings no number that is news.
+    #[inline(always)]
+    pub fn learns_nothing_from(&self, message: &RaftRef) -> bool {
+        match message.known {
+            KnownRef::None if self.highest.0.is_empty() => message.incarnation == 0,
+            known => self.has_heard_of((message.from, message.incarnation), known),
+        }
+    }
+
+    #[inline(never)]
+    fn has_heard_of(&self, (sender, own): (ReplicaId, u64), others: KnownRef) -> bool {
+        own == self.known(sender) && others.iter().all(|(it, number)| number <= self.known(it))
     }
 
     /// A number for this replica, `own`, above any that it has heard of.

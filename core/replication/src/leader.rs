@@ -67,6 +67,8 @@ impl Leadership {
 
     pub fn end(self, ctx: &mut Context) {
         self.peers.into_iter().for_each(|mut peer| peer.snapshot.close(ctx));
+        // mutant: news_before_deposed
+        ctx.queue_news();
         ctx.effects.extend(self.is_ready.then_some(Effect::Deposed));
         ctx.log_event(Event::SteppedDown { group: ctx.group, term: self.term });
     }
@@ -111,6 +113,7 @@ impl Leadership {
         self.peers.iter().find(|peer| peer.id == id)
     }
 
+    #[inline]
     pub fn peer_mut(&mut self, id: ReplicaId) -> Option<&mut Peer> {
         self.peers.iter_mut().find(|peer| peer.id == id)
     }

@@ -2,7 +2,8 @@
 //!
 //! A [`Group`] is one replica. Messages, time and the disk's results go in, and [`Effect`]s come
 //! out. Its *owner* is the worker that does this. The `raft` module decides elections and what is
-//! committed, and the others do everything around that.
+//! committed, and the others do everything around that. What a healthy group does for each entry and
+//! round takes the short path of `group/steady.rs`, and leaves through an [`Outlet`].
 //!
 //! Each part below keeps its own state, is lent a `Context`, and knows nothing of `Group`. The
 //! files under `group/` connect the parts: they route each input, and send what a part asks for.
@@ -16,7 +17,7 @@
 //! | `membership`, `quorum` | moving the group to other nodes by joint consensus |
 //! | `snapshot` | copying rows to a replica that the log cannot help |
 //! | `disk_verification`, `incarnation`, `divergence` | finding out whether a disk is old, cloned or contradicted |
-//! | `log` | a short tail in memory, and the rest on disk |
+//! | `log`, `arena` | a short tail in memory, and the rest on disk |
 //! | `log_retention` | which entries to keep for a member that lags |
 //! | `write` | one synced write a turn, and the messages that wait for it |
 //! | `apply` | committed entries on their way to the engine |
@@ -27,6 +28,7 @@
 
 mod api;
 mod apply;
+mod arena;
 mod context;
 mod disk_space;
 mod disk_verification;
@@ -48,5 +50,5 @@ mod warm_up;
 mod wire;
 mod write;
 
-pub use api::{Effect, Followed, Identity, LogState, Report, Tuning};
+pub use api::{Effect, Followed, Identity, LogState, News, Outlet, Report, Tuning};
 pub use group::Group;

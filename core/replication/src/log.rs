@@ -18,6 +18,8 @@ const SENT_BYTES: usize = 16;
 pub(crate) struct Log {
     /// The position before the first entry, and then where each later term begins.
     terms: Vec<Position>,
+    /// The last of those, which is nearly always the one that is wanted.
+    last_run: Position,
     /// The last entry, the last that has been given to the disk, and the last that is durable.
     pub last_index: u64,
     pub submitted: u64,
@@ -57,7 +59,17 @@ impl Log {
         let last_index = last_index.unwrap_or(0).max(start);
         terms.retain(|run| run.index <= last_index);
         let (submitted, persisted, committed, applied) = (last_index, last_index, start, start);
-        Log { terms, last_index, submitted, persisted, committed, applied, ..Log::default() }
+        let last_run = terms[terms.len() - 1];
+        Log {
+            terms,
+            last_run,
+            last_index,
+            submitted,
+            persisted,
+            committed,
+            applied,
+            ..Log::default()
+        }
     }
 
     pub fn starting_after(start: Position) -> Log {
@@ -85,7 +97,21 @@ impl Log {
         if index > self.last_index {
             return None;
         }
+        if index >= self.last_run.index {
+            return Some(Position { index, ..self.last_run });
+        }
+        self.earlier_position(index)
+    }
+
+    #[inline(never)]
+    fn earlier_position(&self, index: u64) -> Option<Position> {
         self.terms.iter().rfind(|run| run.index <= index).map(|run| Position { index, ..*run })
+    }
+
+    /// Whether an entry would come just after the last one, and in the same term.
+    #[inline]
+    pub fn is_next(&self, entry: Position) -> bool {
+        entry == Position { index: self.last_index + 1, ..self.last_run } && self.last_index > 0
     }
 
     /// The same, with a term of zero if the log does not know it.
@@ -166,9 +192,8 @@ impl Log {
         if position.index != self.last_index + 1 {
             self.cut_from(position.index);
         }
-        if self.terms.last().is_some_and(|run| run.term != position.term) {
-            self.terms.push(position);
-            self.fresh.needs_record = true;
+        if self.last_run.term != position.term {
+            self.begin_run(position);
         }
         // A change of membership proves the one before it committed. Saving the commit index
         // with it keeps a restart from taking us back by two changes, whose quorums may not meet.
@@ -180,9 +205,16 @@ impl Log {
     }
 
     #[cold]
+    fn begin_run(&mut self, first: Position) {
+        self.terms.push(first);
+        (self.last_run, self.fresh.needs_record) = (first, true);
+    }
+
+    #[cold]
     fn cut_from(&mut self, index: u64) {
         assert!(self.committed < index && index <= self.last_index, "entry {index} is misplaced");
         self.terms.retain(|run| run.index < index);
+        self.last_run = self.terms[self.terms.len() - 1];
         while let Some(old) = self.tail.pop_back_if(|old| old.position.index >= index) {
             self.tail_bytes -= weight(&old);
         }
@@ -203,8 +235,16 @@ impl Log {
     pub fn submit(&mut self) -> (Vec<Entry>, Fresh) {
         let count = self.last_index - mem::replace(&mut self.submitted, self.last_index);
         let first = self.tail.len() - count as usize;
-        let entries = (first..self.tail.len()).map(|nth| self.tail[nth].clone()).collect();
+        let entries = match self.tail.back() {
+            Some(only) if count == 1 => vec![only.clone()],
+            _ => self.copy_tail_from(first),
+        };
         (entries, mem::take(&mut self.fresh))
+    }
+
+    #[inline(never)]
+    fn copy_tail_from(&self, first: usize) -> Vec<Entry> {
+        self.tail.range(first..).cloned().collect()
     }
 
     /// Takes the end of a write that is durable, and says whether that is news.
@@ -250,6 +290,7 @@ impl Log {
         let start = self.position(index).expect("only entries in the log are discarded");
         self.terms.retain(|run| run.index > index);
         self.terms.insert(0, start);
+        self.last_run = self.terms[self.terms.len() - 1];
         self.shorten_tail(index, index, usize::MAX);
     }
 
@@ -260,6 +301,7 @@ impl Log {
             let position = entry.position;
             verify!(self.position(index) == Some(position), "{position:?} is at index {index}");
         }
+        verify!(self.terms.last() == Some(&self.last_run), "the log's last term is miscopied");
         verify!(
             self.terms.is_sorted_by(|a, b| a.index < b.index && a.term < b.term),
             "the log's terms are out of order: {:?}",

@@ -46,8 +46,13 @@ impl LogRetention {
         if let Body::Append { needed_after, .. } | Body::Heartbeat { needed_after, .. } = *body
             && term >= ctx.raft.term
         {
-            self.needed_after = needed_after;
+            self.note_needed_after(needed_after);
         }
+    }
+
+    #[inline]
+    pub fn note_needed_after(&mut self, index: u64) {
+        self.needed_after = index;
     }
 
     /// The index through which the disk wants the log discarded and no member is to be waited for.

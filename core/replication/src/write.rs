@@ -9,7 +9,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
-    disk::{Append, Discard, DiskOp, DiskVerification, Position, ReplicaRecord, Site},
+    disk::{Append, Discard, DiskVerification, Position, ReplicaRecord, Site},
     replication::{Body, KnownIncarnations, Message},
     verify,
 };
@@ -27,6 +27,8 @@ pub(crate) struct WriteId(pub u64);
 pub(crate) struct LogWriter {
     /// The last write that was asked for.
     latest: WriteId,
+    /// The last that is durable. Those after it are pending.
+    durable: WriteId,
     pending: VecDeque<Write>,
     unwritten_bytes: usize,
     /// The term and vote last written.
@@ -106,12 +108,11 @@ impl LogWriter {
 
     #[inline]
     pub fn are_numbers_durable(&self) -> bool {
-        self.numbers_write < self.pending.front().map_or(WriteId(self.latest.0 + 1), |it| it.id)
+        self.numbers_write <= self.durable
     }
 
     pub fn is_ballot_durable(&self, ctx: &Context) -> bool {
-        self.ballot == (ctx.raft.term, ctx.raft.vote)
-            && self.pending.front().is_none_or(|oldest| self.ballot_write < oldest.id)
+        self.ballot == (ctx.raft.term, ctx.raft.vote) && self.ballot_write <= self.durable
     }
 
     /// Makes sure of a write if the commit index has risen since the last. A replica that is killed
@@ -141,11 +142,18 @@ impl LogWriter {
         self.barrier = self.latest;
     }
 
+    /// Whether the term, the vote and all else that every message may have to wait for is durable.
+    #[inline(always)]
+    pub fn holds_nothing_back(&self, ctx: &Context) -> bool {
+        self.ballot == (ctx.raft.term, ctx.raft.vote)
+            && self.ballot_write.max(self.barrier) <= self.durable
+    }
+
     /// Sends `message` as soon as `write` is durable.
     #[inline]
     pub fn post_after(&mut self, ctx: &mut Context, write: WriteId, message: Message) {
         let write = write.max(self.barrier);
-        if self.pending.front().is_none_or(|oldest| write < oldest.id) {
+        if write <= self.durable {
             ctx.post(message);
         } else if self.held.len() < MAX_HELD {
             self.held.push_back((write, message));
@@ -160,14 +168,15 @@ impl LogWriter {
             || self.ballot != (ctx.raft.term, ctx.raft.vote)
     }
 
-    /// Asks for one write of all that has changed. Returns the bytes of the new entries' bodies.
+    /// One write of all that has changed, which the caller must ask for.
+    #[inline(always)]
     pub fn write(
         &mut self,
         ctx: &mut Context,
         discard: Discard,
         standing: Standing,
         known: &KnownIncarnations,
-    ) -> usize {
+    ) -> Append {
         let (entries, fresh) = ctx.raft.log.submit();
         let ballot = (ctx.raft.term, ctx.raft.vote);
         let is_new_ballot = ballot != self.ballot;
@@ -185,7 +194,6 @@ impl LogWriter {
         if needs_record {
             self.record_write = self.latest;
         }
-        let body_bytes = entries.iter().map(|entry| entry.body.len()).sum();
         let (last, bytes) = (entries.last().map(|entry| entry.position), fresh.weight);
         self.unwritten_bytes += bytes;
         self.pending.push_back(Write { id: self.latest, last, bytes, asked: ctx.age });
@@ -195,8 +203,7 @@ impl LogWriter {
         let is_changed = self.standing.replace(standing) != Some(standing);
         let record = (needs_record || is_changed).then(|| self.record(ctx, standing, known));
         let (write, commit) = (self.latest.0, self.commit);
-        ctx.ask_disk(DiskOp::Append(Append { write, discard, record, commit, entries }));
-        body_bytes
+        Append { write, discard, record, commit, entries }
     }
 
     #[cold]
@@ -233,11 +240,19 @@ impl LogWriter {
     #[inline]
     pub fn on_durable(&mut self, ctx: &mut Context, write: WriteId) {
         while let Some(done) = self.pending.pop_front_if(|oldest| oldest.id <= write) {
+            self.durable = done.id;
             self.unwritten_bytes -= done.bytes;
             if let Some(last) = done.last {
                 ctx.raft.on_persisted(last);
             }
         }
+        if !self.held.is_empty() {
+            self.release_messages(ctx, write);
+        }
+    }
+
+    #[inline(never)]
+    fn release_messages(&mut self, ctx: &mut Context, write: WriteId) {
         while let Some((_, message)) = self.held.pop_front_if(|held| held.0 <= write) {
             // mutant: one_acceptance_for_a_sync
             if ctx.effects.last().is_some_and(|earlier| implies(&message, earlier)) {

@@ -5,8 +5,8 @@
 //! ```
 //!
 //! The few messages that every trade and every read needs are *flat*. Their [views](ToShardRef) are
-//! read in place, and borrow their steps and outputs from the frame. Raft's appends and
-//! rounds are flat too. The body of any other message is its [postcard](crate::codec).
+//! read in place, and borrow their steps and outputs from the frame. Raft's routine
+//! appends and its rounds are [flat too](RaftRef). The body of any other message is its [postcard](crate::codec).
 
 mod field;
 mod hot;
@@ -21,13 +21,12 @@ pub use self::{
     field::{List, Names},
     hot::*,
     outgoing::{Outgoing, Recipient},
-    raft::FlatRaft,
+    raft::{BodyRef, KnownRef, RaftRef},
 };
 use crate::{
     Endpoint, Message,
     codec::{self, Malformed},
     protocol::{ToCoordinator, ToShard},
-    replication,
     transport::Handling,
 };
 
@@ -125,7 +124,7 @@ impl Encode for Message {
         match self {
             Message::Shard(message) => message.write(from, to, out),
             Message::Coordinator(message) => message.write(from, to, out),
-            Message::Replication(message) if let Some(flat) = FlatRaft::of(message) => {
+            Message::Replication(message) if let Some(flat) = RaftRef::of(message) => {
                 flat.write(from, to, out)
             }
             _ => {
@@ -179,10 +178,10 @@ impl<'a> Record<'a> {
         self.kind
     }
 
-    /// Its message, if it is a flat one of Raft's and is sound.
+    /// Its view, if it is a flat message of Raft's and is sound.
     #[inline(always)]
-    pub fn to_raft(&self) -> Option<replication::Message> {
-        raft::read(self.kind, self.body)
+    pub fn to_raft(&self) -> Option<RaftRef<'a>> {
+        RaftRef::read(self.kind, self.body)
     }
 
     /// Its view, if it is a flat message for a shard and is sound.
@@ -228,7 +227,7 @@ impl<'a> Record<'a> {
             _ if self.is_for_coordinator() => {
                 self.to_coordinator().map(|it| Message::Coordinator(it.to_owned()))
             }
-            _ => self.to_raft().map(Message::Replication),
+            _ => self.to_raft().map(|it| Message::Replication(it.to_message())),
         };
         message.ok_or_else(|| Malformed::new("a record's body does not fit its kind"))
     }

@@ -23,7 +23,7 @@ use tallyport_model::{
     split, verify,
 };
 use tallyport_placement as placement;
-use tallyport_replication::Followed;
+use tallyport_replication::{Followed, News};
 use tallyport_shard::{self as shard, Leader, Standby};
 
 use crate::{
@@ -262,6 +262,20 @@ impl LeaderState {
         ctx.leader_states_changed = true;
     }
 
+    #[inline(never)]
+    pub fn take_news(&mut self, News { committed, confirmed }: News, ctx: &mut WorkerContext) {
+        if committed > 0 {
+            self.committed(committed, ctx);
+        }
+        if confirmed > 0 {
+            self.confirmed(confirmed);
+        }
+    }
+
+    pub fn confirmed(&mut self, count: u64) {
+        self.leader_mut().into_iter().for_each(|leader| leader.confirmed(count));
+    }
+
     pub fn committed(&mut self, count: u64, ctx: &mut WorkerContext) {
         let now = ctx.router.now();
         match &mut self.machine {
@@ -331,8 +345,19 @@ impl LeaderState {
         leader.receive_ref(from, message, engine, &mut ctx.router.clock);
     }
 
-    /// Passes on the leader's messages and effects, and serves its loads, until it has no more.
+    /// Whether there is anything to [route](LeaderState::route_effects).
     #[inline]
+    pub fn has_effects(&mut self) -> bool {
+        let Machine::Shard(leader) = &mut self.machine else { return false };
+        !leader.outgoing().is_empty()
+            || leader.has_effects()
+            || leader.has_held_ready()
+            || !self.wanted.is_empty()
+            || self.allowance != QUICK_LOAD_BYTES
+    }
+
+    /// Passes on the leader's messages and effects, and serves its loads, until it has no more.
+    #[inline(never)]
     pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
         if self.leader().is_some_and(Leader::has_held_ready) {
             self.release_held(ctx, quick_load);

@@ -11,6 +11,7 @@ use tallyport_model::{
     protocol::ToCoordinator,
     records::{ToCoordinatorRef, ToShardRef},
     told_time::SentTimes,
+    transport::Handling,
 };
 use tallyport_shard::Prefetch;
 
@@ -76,8 +77,10 @@ impl Worker {
                     }
                 } else {
                     // A `Release` that overtook its `Prepare` would leave keys locked until a timeout.
+                    // An append that overtook another would be rejected.
+                    let is_append = record.handling.contains(Handling::APPEND);
                     // mutant: waves_before_release
-                    if record.is_for_shard() || record.is_for_coordinator() {
+                    if record.is_for_shard() || record.is_for_coordinator() || is_append {
                         self.deliver_waves(frames, &mut waves, quick_load);
                     }
                     let is_taken = self.deliver_other(frames, spot);
@@ -148,7 +151,8 @@ impl Worker {
                 && record.from == record.to
                 && let Some(message) = record.to_raft()
             {
-                self.replica_set.receive_raft_message(group, frame.route().from.node, message);
+                let sender = frame.route().from.node;
+                self.replica_set.receive_flat(group, sender, &message, &mut self.ctx);
             } else {
                 self.ctx.router.counters.dropped += 1;
             }

@@ -8,7 +8,7 @@ use tallyport_model::{
     Address,
     frame::Frame,
     records::{
-        Ack, AckRequest, BatchDone, Decide, Decided, FlatRaft, Prepare, Prepared, Read, ReadBatch,
+        Ack, AckRequest, BatchDone, Decide, Decided, Prepare, Prepared, RaftRef, Read, ReadBatch,
         ReadDone, ReceiptLogged, Record, Resolve, Resolved,
     },
 };
@@ -16,7 +16,7 @@ use tallyport_model::{
 /// At most this many records are put in order together.
 const MOST_RECORDS: usize = 255;
 
-const RAFT: [u8; 4] = FlatRaft::KINDS;
+const RAFT: [u8; 4] = RaftRef::KINDS;
 const REPLIES: [u8; 6] = [
     Ack::KIND,
     BatchDone::KIND,

@@ -8,11 +8,13 @@ use tallyport_model::{
     Instant, NodeId, ReplicaId, coverage,
     disk::{EntryKind, Position},
     protocol::LeaderAck,
-    replication::{Body, Message},
+    records::BodyRef,
+    replication::{Body, Health, Message},
 };
 
 use super::Group;
 use crate::{
+    api::Outlet,
     leader::{Leadership, flow_control, peer::Peer},
     leader_transfer::NodeConditions,
     raft::Role,
@@ -71,10 +73,11 @@ impl Group {
     ///
     /// # Panics
     /// Unless [`can_propose`](Group::can_propose).
-    pub fn propose(&mut self, changes: Bytes) {
+    pub fn propose(&mut self, changes: Bytes, out: &mut impl Outlet) {
         assert!(self.can_propose());
-        let index = self.ctx.raft.propose(EntryKind::Rows, changes);
+        let index = self.replicate(changes, out);
         self.leadership.as_mut().expect("only a leader can propose").proposals.push(index);
+        self.write_entries(out);
         self.flush();
     }
 
@@ -112,11 +115,11 @@ impl Group {
     ///
     /// # Panics
     /// Unless elected.
-    pub fn confirm(&mut self, now: Instant) {
+    pub fn confirm(&mut self, now: Instant, out: &mut impl Outlet) {
         let leadership = self.leadership.as_mut().filter(|leadership| leadership.is_ready());
         let Leadership { read_index, peers, .. } = leadership.expect("only a leader confirms");
         let count = read_index.begin(&self.ctx, peers, now);
-        self.send_read_index_requests(count);
+        self.send_read_index_requests(count, out);
     }
 
     /// Makes this leader wait so much longer before it repeats a round, because the whole cluster is late.
@@ -127,24 +130,26 @@ impl Group {
     }
 
     #[inline]
-    pub(super) fn widen_read_index_if_due(&mut self, now: Instant) {
+    pub(super) fn widen_read_index_if_due(&mut self, now: Instant, out: &mut impl Outlet) {
         if let Some(Leadership { read_index, peers, .. }) = &mut self.leadership
             && read_index.widen_if_due(&self.ctx, now)
         {
             let count = peers.len();
-            self.send_read_index_requests(count);
+            self.send_read_index_requests(count, out);
         }
     }
 
     /// Asks the first `count` peers about the latest round.
-    fn send_read_index_requests(&mut self, count: usize) {
+    #[inline(never)]
+    fn send_read_index_requests(&mut self, count: usize, out: &mut impl Outlet) {
         let Some(Leadership { read_index, peers, .. }) = &self.leadership else { return };
         for peer in &peers[..count] {
-            let request = Body::ReadIndexRequest { round: read_index.latest() };
-            self.ctx.post(self.message(peer.id, self.ctx.raft.term, request));
+            self.send_round(peer.id, BodyRef::RoundRequest { round: read_index.latest() }, out);
         }
         // This replica may be the only voter, or the voters may now be ones that have answered.
-        if let Some(Leadership { read_index, peers, .. }) = &mut self.leadership {
+        if let Some(Leadership { read_index, peers, .. }) = &mut self.leadership
+            && (count == 0 || read_index.in_flight() > 1 || count == peers.len())
+        {
             read_index.report_confirmed(&mut self.ctx, peers);
         }
     }
@@ -187,21 +192,24 @@ impl Group {
     /// Notes that a follower hears us and that we hear it.
     #[inline]
     pub(super) fn note_response(&mut self, message: &Message) {
-        let is_response = matches!(
-            message.body,
+        let health = match message.body {
             Body::AppendAccepted { .. }
-                | Body::AppendRejected { .. }
-                | Body::HeartbeatResponse
-                | Body::ReadIndexResponse { .. }
-                | Body::SnapshotFetch { .. }
-        );
-        if is_response
-            && message.term == self.ctx.raft.term
-            && let Some(leadership) = &mut self.leadership
-            && let Some(peer) = leadership.peer_mut(message.from)
-        {
-            peer.note_response(message.health, self.ctx.age);
+            | Body::AppendRejected { .. }
+            | Body::HeartbeatResponse
+            | Body::SnapshotFetch { .. } => Some(message.health),
+            Body::ReadIndexResponse { .. } => None,
+            _ => return,
+        };
+        if message.term == self.ctx.raft.term {
+            self.hear_peer(message.from, health);
         }
+    }
+
+    /// Does that for an answer of this term, and says whether it is a follower's to its leader.
+    #[inline]
+    pub(super) fn hear_peer(&mut self, from: ReplicaId, health: Option<Health>) -> bool {
+        let peer = self.leadership.as_mut().and_then(|leadership| leadership.peer_mut(from));
+        peer.map(|peer| peer.note_response(health, self.ctx.age)).is_some()
     }
 
     /// Whether an answer is about an entry that this log could have sent.

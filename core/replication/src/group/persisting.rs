@@ -4,7 +4,7 @@ use std::mem;
 
 use tallyport_model::{
     ReplicaId, coverage,
-    disk::{Discard, Entry, EntryKind},
+    disk::{Discard, DiskOp, DiskRequest, Entry, EntryKind},
     replication::{Body, Health},
 };
 
@@ -28,6 +28,7 @@ impl Group {
         }
     }
 
+    #[inline(never)]
     fn send_unsent(&mut self) {
         let (mut messages, health) = (mem::take(&mut self.ctx.raft.unsent), self.health());
         for Unsent { to, term, mut body } in messages.drain(..) {
@@ -63,7 +64,13 @@ impl Group {
         }
     }
 
+    #[inline(never)]
     fn write_now(&mut self, discard: Discard) {
+        let request = self.next_write(discard);
+        self.ctx.effects.push(Effect::Disk(request));
+    }
+
+    pub(super) fn next_write(&mut self, discard: Discard) -> DiskRequest {
         let standing = Standing {
             // mutant: evidence_unverified
             evidence: self.disk_status.is_current().then_some(self.evidence.id),
@@ -72,9 +79,10 @@ impl Group {
             is_rolled_back: self.is_rolled_back,
             site: self.site,
         };
-        let bytes =
+        let append =
             self.writer.write(&mut self.ctx, discard, standing, self.incarnations.highest());
-        self.applier.note_appended(bytes);
+        self.applier.note_appended(append.entries.iter().map(|entry| entry.body.len()).sum());
+        self.ctx.disk_request(DiskOp::Append(append))
     }
 
     #[inline(always)]
@@ -84,8 +92,14 @@ impl Group {
             self.apply_entries();
         }
         // An owner that has followed the log need not wait for the engine.
-        if self.is_waiting_for_engine()
-            && let Some(leadership) = &mut self.leadership
+        if self.is_waiting_for_engine() {
+            self.serve_if_warm();
+        }
+    }
+
+    #[cold]
+    fn serve_if_warm(&mut self) {
+        if let Some(leadership) = &mut self.leadership
             && let Some(mut warm_up) = self.applier.warm_up.take_if(|warm_up| warm_up.is_followed())
         {
             leadership.become_ready(&mut self.ctx, Effect::ElectedAfterWarmUp(warm_up.take()));
@@ -265,8 +279,15 @@ impl Group {
         if self.ctx.log().tail_start() > self.ctx.log().persisted {
             return;
         }
-        let responsive = self.followers().filter(|(peer, _)| peer.is_responsive);
-        let replicated = responsive.map(|(_, progress)| progress.matched).fold(u64::MAX, u64::min);
+        let mut replicated = u64::MAX;
+        if let Some(leadership) = &self.leadership {
+            let applied = self.ctx.log().applied;
+            for progress in self.ctx.raft.followers().iter().filter(|it| it.matched < applied) {
+                if leadership.peer(progress.id).is_some_and(|peer| peer.is_responsive) {
+                    replicated = replicated.min(progress.matched);
+                }
+            }
+        }
         self.memory_limit.shorten_tail(&mut self.ctx, &self.applier, replicated);
     }
 
@@ -311,6 +332,11 @@ impl Group {
     /// hot key fills its backlog in a second, so a quarter of that is already near.
     #[inline]
     pub fn engine_lags(&self, is_short: bool) -> bool {
+        self.applier.is_storing() && self.is_engine_near_limit(is_short)
+    }
+
+    #[inline(never)]
+    fn is_engine_near_limit(&self, is_short: bool) -> bool {
         let (wait, tuning) = (self.applier.longest_wait(self.ctx.age), &self.ctx.tuning);
         wait >= tuning.checkpoint_interval
             && (is_short

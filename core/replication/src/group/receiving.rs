@@ -10,7 +10,8 @@ use super::Group;
 use crate::{disk_verification, divergence, raft::Ballot, wire, write::WriteId};
 
 impl Group {
-    /// Takes a message that came from the node `sender`.
+    /// Takes any message that came from the node `sender`.
+    #[inline(never)]
     pub fn receive(&mut self, sender: NodeId, message: Message) {
         // Drop what is misaddressed, malformed or from an earlier incarnation.
         let is_ours = message.to == self.ctx.replica && message.from != self.ctx.replica;
@@ -45,9 +46,9 @@ impl Group {
             }
             _ if self.disk_status.is_silent() => self.receive_other(from, term, health, body),
 
-            // What a healthy group exchanges for each entry and each round.
+            // Entries and rounds that the short path has left.
             Body::Append { previous, entries, commit, .. }
-                if self.takes_entries(health, &entries) =>
+                if self.takes_entries(health, entries.iter().map(|it| it.body.len()).sum()) =>
             {
                 self.step_append(from, term, previous, entries, commit);
                 self.snapshot_pacing.note_append(&self.ctx, commit);
@@ -152,8 +153,7 @@ self.observe_raft();
     }
 
     #[inline]
-    fn takes_entries(&self, leader: Health, entries: &[Entry]) -> bool {
-        let bytes = entries.iter().map(|entry| entry.body.len()).sum();
+    pub(super) fn takes_entries(&self, leader: Health, bytes: usize) -> bool {
         let has_room =
             self.disk_space.has_room_for_entries(leader) && self.memory_limit.has_room_for(bytes);
         has_room && self.applier.has_rows() && self.is_keeping_up()

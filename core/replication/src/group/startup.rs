@@ -176,8 +176,8 @@ impl Group {
         // mutant: no_voters_without_rows
         let raft = Raft::new(replica, (term, vote), log, logged.clone(), &tuning);
         let age = Instant(0);
-        let mut ctx =
-            Context { group, replica, tuning, rng, effects: Vec::new(), age, raft, membership };
+        let (effects, news) = Default::default();
+        let mut ctx = Context { group, replica, tuning, rng, effects, news, age, raft, membership };
         // mutant: founder_rows
         if has_stale_rows {
             let applied = Applied { replica, position: ORIGIN, membership: ctx.membership.clone() };
@@ -190,6 +190,8 @@ impl Group {
             was_idle: false,
             last_heartbeat: 0,
             wants_turn: true,
+            owed: Default::default(),
+            arena: Default::default(),
             writer,
             applier: Applier::new(applied),
             retention: Default::default(),

@@ -131,6 +131,7 @@ impl Group {
     }
 
     /// Such a replica must not become the only voter, for nobody could vouch for it after a crash.
+    #[inline]
     pub(super) fn is_unverified_learner(&self) -> bool {
         !self.disk_status.is_current()
             && quorum::voters(&self.ctx.membership).all(|id| id != self.ctx.replica)

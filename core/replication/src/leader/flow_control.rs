@@ -57,8 +57,7 @@ pub(crate) fn screen_append(
     entries: &mut Vec<Entry>,
 ) -> Option<(u64, usize)> {
     let bytes: usize = entries.iter().map(|entry| entry.body.len()).sum();
-    // Smaller appends are bounded well enough by their number.
-    if bytes <= ctx.tuning.bytes_in_flight / LARGE_APPEND_DIVISOR {
+    if !is_large(ctx, bytes) {
         return None;
     }
     if is_probing(ctx, follower) {
@@ -67,6 +66,12 @@ pub(crate) fn screen_append(
         entries.clear();
     }
     Some((entries.last()?.position.index, bytes))
+}
+
+/// Smaller appends are bounded well enough by their number.
+#[inline]
+pub(crate) fn is_large(ctx: &Context, bytes: usize) -> bool {
+    bytes > ctx.tuning.bytes_in_flight / LARGE_APPEND_DIVISOR
 }
 
 /// Whether the leader is still looking for the place at which `follower`'s log matches ours.

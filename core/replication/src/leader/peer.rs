@@ -56,10 +56,13 @@ impl Peer {
         }
     }
 
-    /// Notes that the follower hears the leader, and that the leader hears it.
-    pub fn note_response(&mut self, health: Health, age: Instant) {
-        self.has_spare_reserve = health == Health::FullWithReserve;
-        self.health = if self.has_spare_reserve { Health::Full } else { health };
+    /// Notes that the follower hears the leader, and that the leader hears it. The answer to a round has no health.
+    #[inline]
+    pub fn note_response(&mut self, health: Option<Health>, age: Instant) {
+        if let Some(health) = health {
+            self.has_spare_reserve = health == Health::FullWithReserve;
+            self.health = if self.has_spare_reserve { Health::Full } else { health };
+        }
         self.heard_at = age;
         self.is_responsive = true;
     }

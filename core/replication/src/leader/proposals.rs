@@ -32,19 +32,21 @@ impl Proposals {
     /// Tells the owner of the proposals that the commit index has passed.
     #[inline]
     pub fn report_committed(&mut self, ctx: &mut Context) {
-        let uncommitted = self.unstored.iter().rev().take_while(|&&index| index > ctx.committed());
-        let committed = self.proposed - uncommitted.count() as u64;
-        if committed > self.committed {
-            self.committed = committed;
-            ctx.effects.push(Effect::Committed(committed));
+        while self.in_flight() > 0
+            && self.unstored[self.unstored.len() - self.in_flight() as usize] <= ctx.committed()
+        {
+            self.committed += 1;
+            ctx.news.committed = self.committed;
         }
     }
 
     /// Tells the owner of the proposals through the index `stored`.
     pub fn report_stored(&mut self, ctx: &mut Context, stored: u64) {
+        self.report_committed(ctx);
         let newly_stored = self.unstored.partition_point(|&index| index <= stored);
         if newly_stored > 0 {
             self.unstored.drain(..newly_stored);
+            ctx.queue_news();
             ctx.effects.push(Effect::Stored(self.stored()));
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tallyport_model::{Instant, ReplicaId, consistency::Consistency, coverage, verify};
 
 use super::peer::Peer;
-use crate::{api::Effect, context::Context};
+use crate::context::Context;
 
 #[derive(Default)]
 pub(crate) struct ReadIndex {
@@ -90,7 +90,7 @@ impl ReadIndex {
         if let Some(round) = (self.confirmed + 1..=self.latest).rfind(is_confirmed) {
             self.confirmed = round;
             self.widen_at = self.widen_at.filter(|_| round < self.latest);
-            ctx.effects.push(Effect::Confirmed(round));
+            ctx.news.confirmed = round;
         }
     }
 

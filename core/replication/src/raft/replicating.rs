@@ -92,7 +92,7 @@ impl Raft {
     }
 
     /// Appends an entry and sends it on. Returns its index.
-    #[inline]
+    #[inline(never)]
     pub fn propose(&mut self, kind: EntryKind, body: Bytes) -> u64 {
         assert!(self.role == Role::Leader);
         let index = self.log.last_index + 1;
@@ -101,6 +101,24 @@ impl Raft {
         index
     }
 
+    /// If the follower in this place lacks only the entry `index` and has room for it, counts that as sent.
+    #[inline]
+    pub fn stream_to(&mut self, place: usize, index: u64) -> Option<ReplicaId> {
+        let progress = &mut self.followers[place];
+        (progress.next_index == index && !progress.is_probing() && !progress.is_paused()).then(
+            || {
+                progress.note_sent(index);
+                progress.id
+            },
+        )
+    }
+
+    /// Sends what it can to the followers that lack any entry.
+    pub fn send_to_laggards(&mut self) {
+        self.send_to_all(Empty::Skip);
+    }
+
+    #[inline(never)]
     fn send_to_all(&mut self, empty: Empty) {
         (0..self.followers.len()).for_each(|place| _ = self.send_next(place, empty));
     }
@@ -113,6 +131,7 @@ impl Raft {
     }
 
     /// Says whether it sent an append. It cannot while the follower's next entry is not in memory.
+    #[inline(never)]
     fn send_next(&mut self, place: usize, empty: Empty) -> bool {
         let (progress, log) = (&mut self.followers[place], &self.log);
         let lacks_nothing = progress.next_index > log.last_index;

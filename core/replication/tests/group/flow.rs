@@ -157,6 +157,7 @@ fn a_follower_answers_once_for_all_the_appends_that_one_sync_saves() {
             harness.group(1).disk_done(replica(1), done);
         }
     }
+    harness.turn(1);
     let sent = harness.sent_once_written(1);
     assert!(
         matches!(sent[..], [Message { body: Body::AppendAccepted { index }, .. }] if index == last)

@@ -12,6 +12,7 @@ use tallyport_model::{
     Blob, ClusterId, GroupId, Instant, NodeId, ReplicaId,
     disk::{Cut, DiskRequest, Evidence, Fingerprint, Site},
     protocol::LeaderAck,
+    records::RaftRef,
     replication::{Body, Message, TERMS_PER_GENERATION},
     rows::{Change, Changes},
 };
@@ -26,9 +27,19 @@ pub fn replica(node: usize) -> ReplicaId {
     ReplicaId::new(NodeId(node as u64 + 1), 1)
 }
 
+/// Gives a replica a message in the form in which it would arrive.
+pub fn deliver(group: &mut Group, message: Message, out: &mut Vec<Effect>) {
+    match RaftRef::of(&message) {
+        Some(flat) => _ = group.receive_flat(message.from.node(), &flat, out),
+        None => group.receive(message.from.node(), message),
+    }
+}
+
 #[derive(Default)]
 pub struct Node {
     pub group: Option<Group>,
+    /// What has left the replica by its outlet.
+    out: Vec<Effect>,
     pub disk: Disk,
     /// What its machine remembers of the disk.
     pub evidence: Evidence,
@@ -216,7 +227,7 @@ impl Harness {
 
     /// Proposes a new row, if the node can.
     pub fn propose(&mut self, node: usize) -> Option<Blob> {
-        let Node { group: Some(group), paused: false, proposals, .. } = &mut self.nodes[node]
+        let Node { group: Some(group), paused: false, proposals, out, .. } = &mut self.nodes[node]
         else {
             return None;
         };
@@ -224,7 +235,7 @@ impl Harness {
         self.rows_proposed += 1;
         let mut changes = Changes::default();
         changes.push(Change::Put { row: &row, value: &self.value });
-        group.propose(changes.take());
+        group.propose(changes.take(), out);
         proposals.push(row.clone());
         Some(row)
     }
@@ -237,11 +248,11 @@ impl Harness {
     }
 
     pub fn confirm(&mut self, node: usize) {
-        if let Node { group: Some(group), paused: false, rounds, .. } = &mut self.nodes[node]
+        if let Node { group: Some(group), paused: false, rounds, out, .. } = &mut self.nodes[node]
             && group.can_confirm()
         {
             rounds.extend(self.elected_terms.last());
-            group.confirm(self.now);
+            group.confirm(self.now, out);
         }
     }
 
@@ -300,31 +311,37 @@ impl Harness {
     pub fn step(&mut self) {
         self.now = self.now + Duration::from_millis(STEP_MS);
         for index in 0..NODES {
-            let Node { group, disk, paused: false, .. } = &mut self.nodes[index] else { continue };
+            let Node { group, disk, paused: false, out, .. } = &mut self.nodes[index] else {
+                continue;
+            };
             let is_due =
                 |(at, message): &mut (_, Message)| *at <= self.now && message.to == replica(index);
             let arrived: Vec<_> = self.network.extract_if(.., is_due).collect();
             let Some(group) = group else { continue };
             disk.run().into_iter().for_each(|done| group.disk_done(replica(index), done));
-            arrived
-                .into_iter()
-                .for_each(|(_, message)| group.receive(message.from.node(), message));
+            arrived.into_iter().for_each(|(_, message)| deliver(group, message, out));
             if self.transferees_are_ready {
                 group.start_leader_transfer();
             }
-            group.turn(self.now);
+            group.turn(self.now, out);
             group.verify().expect("a replica is consistent after each turn");
-            for effect in group.effects().collect::<Vec<_>>() {
+            for effect in self.effects_of(index) {
                 self.perform(index, effect);
             }
         }
+    }
+
+    /// Gives one replica a turn, and lets no time pass.
+    pub fn turn(&mut self, index: usize) {
+        let Node { group: Some(group), out, .. } = &mut self.nodes[index] else { return };
+        group.turn(self.now, out);
     }
 
     /// Lets a node's disk finish its work, and takes the messages that the node then wants to send.
     pub fn sent_once_written(&mut self, index: usize) -> Vec<Message> {
         let mut sent = Vec::new();
         for _ in 0..10 {
-            for effect in self.group(index).effects().collect::<Vec<_>>() {
+            for effect in self.effects_of(index) {
                 match effect {
                     Effect::Send { message, .. } => sent.push(message),
                     effect => self.perform(index, effect),
@@ -335,6 +352,12 @@ impl Harness {
             }
         }
         sent
+    }
+
+    fn effects_of(&mut self, index: usize) -> Vec<Effect> {
+        let mut effects = std::mem::take(&mut self.nodes[index].out);
+        effects.extend(self.group(index).effects());
+        effects
     }
 
     fn perform(&mut self, index: usize, effect: Effect) {

@@ -1,6 +1,7 @@
 //! Every flat message, written and read back, whole and damaged.
 
 use super::*;
+use crate::replication;
 use crate::{
     Address, Blob, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
     protocol::{
@@ -121,15 +122,14 @@ fn raft_messages() -> Vec<Message> {
         disk::{Entry, EntryKind, Position},
         replication::{Body, Health},
     };
-    let at = |index| Position { term: 31, index };
-    let entry = |(index, kind)| Entry { position: at(index), kind, body: "rows".into() };
-    let entries = [(33, EntryKind::Rows), (34, EntryKind::Membership)].map(entry).into();
+    let at = |index| Position { term: 42, index };
+    let append = |body: &'static str| {
+        let entries = vec![Entry { position: at(33), kind: EntryKind::Rows, body: body.into() }];
+        Body::Append { previous: at(32), entries, commit: 35, needed_after: 36 }
+    };
     let bodies = [
-        (Health::Fit, Body::Append { previous: at(32), entries, commit: 35, needed_after: 36 }),
-        (
-            Health::Busy,
-            Body::Append { previous: at(32), entries: Vec::new(), commit: 35, needed_after: 36 },
-        ),
+        (Health::Fit, append("rows")),
+        (Health::Busy, append("")),
         (Health::Full, Body::AppendAccepted { index: 37 }),
         (Health::Empty, Body::ReadIndexRequest { round: 38 }),
         (Health::FullWithReserve, Body::ReadIndexResponse { round: 39 }),
@@ -139,6 +139,31 @@ fn raft_messages() -> Vec<Message> {
         ..replication::Message::new(ReplicaId(40), ReplicaId(41), 42, health, body)
     };
     bodies.map(message).map(Message::Replication).into()
+}
+
+#[test]
+fn any_other_append_arrives_as_it_was_sent() {
+    use crate::{disk::EntryKind, replication::Body};
+    for change in 0..6 {
+        let mut message = raft_messages().swap_remove(0);
+        let Message::Replication(replication::Message {
+            body: Body::Append { previous, entries, .. },
+            ..
+        }) = &mut message
+        else {
+            unreachable!()
+        };
+        match change {
+            0 => previous.term -= 1,
+            1 => previous.index -= 1,
+            2 => entries[0].position.term -= 1,
+            3 => entries[0].kind = EntryKind::Membership,
+            4 => entries.push(entries[0].clone()),
+            _ => entries.clear(),
+        }
+        let arrived = Held::of(&message).record().message().unwrap();
+        assert_eq!(codec::encode(&arrived), codec::encode(&message));
+    }
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub struct Process {
     /// The node whose replica it runs.
     pub node: usize,
     pub group: Group,
+    /// What has left the replica by its outlet.
+    out: Vec<Effect>,
     pub report: Report,
     pub disk: Disk,
     pub evidence: Evidence,
@@ -172,6 +174,7 @@ impl World {
             None => Group::join(identity, tuning, now),
         };
         let mut process = Process {
+            out: Vec::new(),
             node,
             report: Report { committed: 0, ..group.report() },
             group,
@@ -224,16 +227,18 @@ impl World {
     /// map's group serves no reads.
     pub fn offer_work(&mut self, writes: bool) {
         let now = self.now();
-        for Process { group, rounds, .. } in self.processes.iter_mut().filter(|it| !it.is_paused) {
+        for Process { group, rounds, out, .. } in
+            self.processes.iter_mut().filter(|it| !it.is_paused)
+        {
             if self.group != GroupId::MAP && group.can_confirm() {
                 rounds.push(self.serving_term);
-                group.confirm(now);
+                group.confirm(now, out);
             }
             if writes && group.can_propose() {
                 self.rows += 1;
                 let mut changes = Changes::default();
                 changes.push(Change::Put { row: &Blob::from(self.rows % 8), value: b"sword" });
-                group.propose(changes.take());
+                group.propose(changes.take(), out);
             }
         }
     }
@@ -256,7 +261,7 @@ impl World {
 
     fn turn(&mut self, index: usize) -> Verdict {
         let (now, steps) = (self.now(), self.steps);
-        let Process { node, group, disk, inbox, .. } = &mut self.processes[index];
+        let Process { node, group, disk, inbox, out, .. } = &mut self.processes[index];
         disk.run().into_iter().for_each(|done| group.disk_done(replica(*node), done));
         let is_due = |(from, sent, _): &mut (usize, u64, _)| match self.links[*from][index] {
             Link::Open => *sent < steps,
@@ -267,12 +272,12 @@ impl World {
             if self.is_traced {
                 println!("{steps} p{index} <- p{from} {message:?}");
             }
-            group.receive(message.from.node(), message);
+            crate::harness::deliver(group, message, out);
         }
         group.start_leader_transfer();
         let has_turn = group.deadline() <= now;
-        group.turn(now);
-        let effects: Vec<_> = group.effects().collect();
+        group.turn(now, out);
+        let effects: Vec<_> = out.drain(..).chain(group.effects()).collect();
         if !has_turn && effects.is_empty() {
             return Ok(());
         }

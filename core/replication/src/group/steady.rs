@@ -1,0 +1,185 @@
+//! The short path of a healthy group: entries, acceptances and ReadIndex rounds, within one term.
+//!
+//! These messages are read where they arrived, and are written straight to the owner's [`Outlet`]. The path
+//! takes one only if it changes no term, role, leader or incarnation, and an entry only if it lands at the very end of
+//! the log. Anything else becomes an owned message, and meets all the rules of [`Group::receive`].
+
+use bytes::Bytes;
+use tallyport_model::{
+    NodeId, ReplicaId,
+    disk::{Discard, Entry, EntryKind, Position},
+    records::{BodyRef, KnownRef, RaftRef},
+    replication::{Body, Health},
+};
+
+use super::Group;
+use crate::{api::Outlet, disk_verification::DiskStatus, leader::flow_control, raft::Role};
+
+/// The entries after `answered` and through `taken` came by the short path, and have yet to be accepted.
+#[derive(Default)]
+pub(super) struct Owed {
+    answered: u64,
+    taken: u64,
+}
+
+impl Group {
+    /// Takes a flat message that came from the node `sender`. Says whether the group needs a turn, or has news.
+    #[inline]
+    pub fn receive_flat(
+        &mut self,
+        sender: NodeId,
+        message: &RaftRef,
+        out: &mut impl Outlet,
+    ) -> bool {
+        let &RaftRef { from, term, health, .. } = message;
+        let is_routine = (message.to, from.node()) == (self.ctx.replica, sender)
+            // mutant: short_path_in_own_term
+            && term == self.ctx.raft.term
+            && self.is_steady()
+            // mutant: short_path_checks_incarnations
+            && self.incarnations.learns_nothing_from(message);
+        let is_from_leader = self.ctx.raft.role == Role::Follower && self.leader() == Some(from);
+        match message.body {
+            _ if !is_routine => self.receive_owned(sender, message),
+            BodyRef::Entry { index, commit, needed_after, changes }
+                if is_from_leader
+                    // mutant: short_path_at_log_end
+                    && self.ctx.log().is_next(Position { term, index })
+                    && self.takes_entries(health, changes.len()) =>
+            {
+                self.retention.note_needed_after(needed_after);
+                self.take_entry(changes, commit);
+            }
+            BodyRef::RoundRequest { round } if is_from_leader && !self.ctx.is_blank() => {
+                self.send_round(from, BodyRef::RoundResponse { round }, out);
+                return false;
+            }
+            BodyRef::Accepted { index } if self.hear_peer(from, Some(health)) => {
+                self.wants_turn = true;
+                self.on_accepted(from, term, index);
+            }
+            BodyRef::RoundResponse { round } if self.hear_peer(from, None) => {
+                self.on_read_index_response(from, term, round);
+            }
+            _ => self.receive_owned(sender, message),
+        }
+        true
+    }
+
+    #[cold]
+    fn receive_owned(&mut self, sender: NodeId, message: &RaftRef) {
+        self.receive(sender, message.to_message());
+    }
+
+    /// Whether the disk is verified, no claim is under way, and no message need wait for a write.
+    #[inline(always)]
+    fn is_steady(&self) -> bool {
+        // mutant: short_path_needs_verified_disk
+        matches!(self.disk_status, DiskStatus::Verified)
+            && self.writer.holds_nothing_back(&self.ctx)
+            && self.incarnations.is_settled(self.ctx.replica)
+    }
+
+    #[inline]
+    fn take_entry(&mut self, changes: &[u8], commit: u64) {
+        let (raft, owed) = (&mut self.ctx.raft, &mut self.owed);
+        let last = raft.log.last_index;
+        let (position, body) =
+            (Position { term: raft.term, index: last + 1 }, self.arena.copy(changes));
+        raft.election_elapsed = 0;
+        raft.log.append(Entry { position, kind: EntryKind::Rows, body });
+        raft.log.commit_to(commit.min(position.index));
+        owed.answered = if owed.answered < owed.taken { owed.answered.min(last) } else { last };
+        (owed.taken, self.wants_turn) = (position.index, true);
+        self.snapshot_pacing.note_append(&self.ctx, commit);
+    }
+
+    /// Gives the disk the new entries, unless an earlier request is still among the effects.
+    #[inline]
+    pub(super) fn write_entries(&mut self, out: &mut impl Outlet) {
+        if self.ctx.log().has_fresh() && self.ctx.effects.is_empty() {
+            out.write(self.next_write(Discard::Nothing));
+        }
+    }
+
+    /// Sends one acceptance for all the owed entries that have become durable.
+    #[inline]
+    pub(super) fn accept_entries(&mut self, out: &mut impl Outlet) {
+        // mutant: owed_until_durable
+        let index = self.owed.taken.min(self.ctx.log().persisted);
+        if index <= self.owed.answered {
+            return;
+        }
+        self.owed.answered = index;
+        let raft = &self.ctx.raft;
+        let Some(leader) = raft.leader.filter(|_| raft.role == Role::Follower) else { return };
+        // Only an entry of the leader's own term shows by itself that the two logs match.
+        // mutant: owed_in_own_term
+        if !raft.log.holds(Position { term: raft.term, index }) {
+            return;
+        }
+        if self.is_steady() {
+            let health = self.health_for(self.health(), leader);
+            out.send(&self.flat(
+                leader,
+                health,
+                self.incarnations.all(),
+                BodyRef::Accepted { index },
+            ));
+        } else if !self.disk_status.is_silent() {
+            self.send(leader, Body::AppendAccepted { index });
+        }
+    }
+
+    /// Appends an entry of rows and sends it on. Returns its index.
+    #[inline]
+    pub(super) fn replicate(&mut self, changes: Bytes, out: &mut impl Outlet) -> u64 {
+        let raft = &self.ctx.raft;
+        let (index, commit) = (raft.log.last_index + 1, raft.log.committed);
+        let position = Position { term: raft.term, index };
+        let is_routine = self.is_steady()
+            // It must not overtake an earlier append.
+            && raft.unsent.is_empty()
+            && self.ctx.effects.is_empty()
+            && raft.log.is_next(position)
+            && !flow_control::is_large(&self.ctx, changes.len());
+        if !is_routine {
+            return self.ctx.raft.propose(EntryKind::Rows, changes);
+        }
+        let (health, needed_after) = (self.health(), self.retention.needed_after());
+        let (body, mut is_sent_to_all) =
+            (BodyRef::Entry { index, commit, needed_after, changes: &changes }, true);
+        for place in 0..raft.followers().len() {
+            let Some(follower) = self.ctx.raft.stream_to(place, index) else {
+                is_sent_to_all = false;
+                continue;
+            };
+            let health = self.health_for(health, follower);
+            out.send(&self.flat(follower, health, self.incarnations.all(), body));
+        }
+        self.ctx.raft.log.append(Entry { position, kind: EntryKind::Rows, body: changes });
+        if !is_sent_to_all {
+            self.ctx.raft.send_to_laggards();
+        }
+        index
+    }
+
+    /// Sends either message of a round. Its receiver heeds neither its health nor any other replica's number.
+    #[inline]
+    pub(super) fn send_round(&self, to: ReplicaId, body: BodyRef, out: &mut impl Outlet) {
+        out.send(&self.flat(to, Health::Fit, KnownRef::None, body));
+    }
+
+    #[inline(always)]
+    fn flat<'a>(
+        &self,
+        to: ReplicaId,
+        health: Health,
+        known: KnownRef<'a>,
+        body: BodyRef<'a>,
+    ) -> RaftRef<'a> {
+        let (from, term, incarnation) =
+            (self.ctx.replica, self.ctx.raft.term, self.incarnations.own());
+        RaftRef { from, to, term, health, incarnation, known, body }
+    }
+}
