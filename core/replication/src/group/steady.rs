@@ -74,7 +74,6 @@ impl Group {
     /// Whether the disk is verified, no claim is under way, and no message need wait for a write.
     #[inline(always)]
     fn is_steady(&self) -> bool {
-        // mutant: short_path_needs_verified_disk
         matches!(self.disk_status, DiskStatus::Verified)
             && self.writer.holds_nothing_back(&self.ctx)
             && self.incarnations.is_settled(self.ctx.replica)

@@ -146,20 +146,23 @@ fn a_leader_reads_back_what_its_majority_needs_before_what_its_own_engine_does()
 
 #[test]
 fn a_follower_answers_once_for_all_the_appends_that_one_sync_saves() {
-    let mut harness = Harness::new();
-    harness.run(100);
-    harness.nodes[1].disk.log_stalled = true;
-    harness.write(3);
-    harness.nodes[1].disk.log_stalled = false;
-    let last = harness.report(1).last_index;
-    for _ in 0..3 {
-        for done in harness.nodes[1].disk.run() {
-            harness.group(1).disk_done(replica(1), done);
+    for has_short_path in [true, false] {
+        let mut harness = Harness::new();
+        harness.run(100);
+        harness.has_short_path = has_short_path;
+        harness.nodes[1].disk.log_stalled = true;
+        harness.write(3);
+        harness.nodes[1].disk.log_stalled = false;
+        let last = harness.report(1).last_index;
+        for _ in 0..3 {
+            for done in harness.nodes[1].disk.run() {
+                harness.group(1).disk_done(replica(1), done);
+            }
         }
+        harness.turn(1);
+        let sent = harness.sent_once_written(1);
+        assert!(
+            matches!(sent[..], [Message { body: Body::AppendAccepted { index }, .. }] if index == last)
+        );
     }
-    harness.turn(1);
-    let sent = harness.sent_once_written(1);
-    assert!(
-        matches!(sent[..], [Message { body: Body::AppendAccepted { index }, .. }] if index == last)
-    );
 }

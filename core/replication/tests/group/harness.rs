@@ -64,6 +64,8 @@ pub struct Harness {
     pub mischief: u8,
     pub checks_promises: bool,
     pub transferees_are_ready: bool,
+    /// Whether messages that have a flat form arrive in it.
+    pub has_short_path: bool,
     /// Where each node runs from its next start.
     pub sites: [Site; NODES],
     pub committed: BTreeSet<Blob>,
@@ -107,6 +109,7 @@ impl Harness {
             mischief: 0,
             checks_promises: true,
             transferees_are_ready: true,
+            has_short_path: true,
             sites: [Site::new(ClusterId(1), "home", Fingerprint::default()); NODES],
             committed: BTreeSet::new(),
             messages_sent: 0,
@@ -319,7 +322,10 @@ impl Harness {
             let arrived: Vec<_> = self.network.extract_if(.., is_due).collect();
             let Some(group) = group else { continue };
             disk.run().into_iter().for_each(|done| group.disk_done(replica(index), done));
-            arrived.into_iter().for_each(|(_, message)| deliver(group, message, out));
+            arrived.into_iter().for_each(|(_, message)| match self.has_short_path {
+                true => deliver(group, message, out),
+                false => group.receive(message.from.node(), message),
+            });
             if self.transferees_are_ready {
                 group.start_leader_transfer();
             }

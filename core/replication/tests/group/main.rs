@@ -16,3 +16,4 @@ mod log_retention;
 mod scenarios;
 mod slow;
 mod stalled_claims;
+mod steady;
