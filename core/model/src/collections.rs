@@ -11,9 +11,11 @@
 
 mod audit;
 mod field_key;
+mod footprint;
 pub mod list;
 mod ordered;
 pub mod sorted_set;
+pub mod tail;
 
 use std::{cell::Cell, fmt};
 
@@ -22,6 +24,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 pub use self::{
     audit::Audit,
     field_key::FieldKey,
+    footprint::Footprint,
     list::List,
     ordered::{
         Access, CollectionOp, MAX_REMOVED, MAX_ROW_NAME_BYTES, MAX_ROWS, OrderedKind, Rows,
@@ -62,14 +65,23 @@ enum Layout {
         run: fn(&[u8], &mut dyn Rows) -> Result<Output, Reason>,
         member: fn(&FieldKey) -> Option<&[u8]>,
         show: fn(&Blob) -> Blob,
+        footprint: fn(&[u8]) -> Option<Footprint>,
+        spare_members: fn(&mut dyn Rows, bool) -> Result<Option<u64>, Reason>,
+        tail: Option<u32>,
     },
 }
 
 impl Definition {
     /// The entry in the table for this kind.
     pub const fn of<K: OrderedKind>() -> Definition {
-        let layout =
-            Layout::Ordered { run: ordered::run::<K>, member: ordered::member::<K>, show: K::show };
+        let layout = Layout::Ordered {
+            run: ordered::run::<K>,
+            member: ordered::member::<K>,
+            show: K::show,
+            footprint: ordered::footprint::<K>,
+            spare_members: ordered::spare_members::<K>,
+            tail: K::TAIL,
+        };
         Definition { type_name: K::TYPE_NAME, has_values: true, layout }
     }
 }
@@ -154,6 +166,22 @@ impl CollectionKind {
         match self.definition().layout {
             Layout::Hashed => value.clone(),
             Layout::Ordered { show, .. } => show(value),
+        }
+    }
+
+    /// The place of its [tail], if it can have one.
+    pub fn tail(self) -> Option<u32> {
+        match self.definition().layout {
+            Layout::Hashed => None,
+            Layout::Ordered { tail, .. } => tail,
+        }
+    }
+
+    /// See [`OrderedKind::spare_members`]. The collection must exist.
+    pub fn spare_members(self, rows: &mut dyn Rows, removes: bool) -> Result<Option<u64>, Reason> {
+        match self.definition().layout {
+            Layout::Hashed => Ok(rows.count().checked_sub(1)),
+            Layout::Ordered { spare_members, .. } => spare_members(rows, removes),
         }
     }
 

@@ -4,7 +4,7 @@
 
 pub mod basic;
 mod edit;
-mod ordered;
+pub mod ordered;
 pub mod plan;
 pub mod probe;
 pub mod sample;

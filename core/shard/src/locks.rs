@@ -2,7 +2,7 @@
 //!
 //! It uses multiple-granularity locking. A request for a field of a hash locks that field, and
 //! locks the key in an intention mode, so every lock can be judged by itself from a small matrix of
-//! [modes](Mode). Adds share a counter by [escrow].
+//! [modes](Mode). Adds share a counter by [escrow], and the [members] of sets are locked as fields are.
 //!
 //! A request yields to every holder and to every *older* waiter, so the oldest never starves. There
 //! are two exceptions. A request that will hold nothing, such as an anchor's, passes every waiter but
@@ -26,6 +26,7 @@ pub mod escrow;
 mod light;
 mod line;
 mod lock;
+mod members;
 mod mode;
 mod requests;
 mod small_set;
@@ -43,10 +44,11 @@ pub use self::{
     contention_rate::{ContentionRate, ShardRank},
     line::{Line, Occupancy},
     lock::{Delegation, Lock},
+    members::Members,
     mode::Mode,
     requests::{MAX_FIELD_LOCKS, add_receipt_request, add_requests, only_adds},
 };
-use self::{escrow::Escrow, light::LightHolds};
+use self::{escrow::Escrow, light::LightHolds, members::Claim};
 use crate::{Tuning, ids::KeyId};
 
 /// The priority of the deletion of an expired key. It is older than any attempt.
@@ -76,12 +78,14 @@ pub struct LockRequest {
     /// Set once it has been found to depend on how pending adds end. Younger adds must then queue
     /// behind it, so that the counter's range can narrow.
     pub needs_exact_value: bool,
+    /// What its steps may do to a collection whose [members] they lock.
+    pub claim: Claim,
 }
 
 impl LockRequest {
     #[inline]
     pub fn new(lock: LockId, mode: Mode) -> LockRequest {
-        LockRequest { lock, mode, escrow: None, needs_exact_value: false }
+        LockRequest { lock, mode, escrow: None, needs_exact_value: false, claim: Claim::default() }
     }
 
     /// Whether its steps could share their counter if they did not return its value. The anchor
@@ -316,6 +320,19 @@ impl LockTable {
         }
         let id = LockId { key, field: field.cloned() };
         self.get(&id).is_some_and(Lock::has_writer).then_some(id)
+    }
+
+    /// How many intents will write the key or a part of it, and the lowest timestamp above which any of those
+    /// that have been published will commit.
+    pub fn writers_of(&self, key: KeyId) -> (usize, Option<Timestamp>) {
+        if let Some(lock) = self.get(&LockId::whole(key)) {
+            return lock.writers();
+        }
+        let holds = || {
+            let on_key = self.light.on(key).filter(|it| it.request.lock.field.is_none());
+            on_key.filter(|it| it.request.mode.writes())
+        };
+        (holds().count(), holds().filter_map(|it| it.holder.commits_above).min())
     }
 
     #[inline(never)]

@@ -406,7 +406,15 @@ impl<'a> Replay<'a> {
         at: Timestamp,
     ) -> Verdict {
         for step in steps {
-            let missed = self.keys[&step.key].missed(step.op.field(), at, self.calls[number].sent);
+            let missed = |field: Option<&Blob>| {
+                self.keys[&step.key].missed(field, at, self.calls[number].sent)
+            };
+            let missed = match timeline::parts(&step.op) {
+                None => missed(None),
+                // No member is named like this, so an append must follow just the writes of the whole key.
+                Some(parts) if parts.is_empty() => missed(Some(&"\0append".into())),
+                Some(parts) => parts.iter().find_map(|part| missed(Some(part))),
+            };
             let missed = missed.map(|version| (version.call, version.at));
             ensure!(missed.is_none(), FreshReads, "call {number} at {at:?} missed call {missed:?}");
         }

@@ -470,7 +470,19 @@ impl History {
 
     /// In timestamp order.
     pub fn commits(&self) -> impl Iterator<Item = Commit> {
-        self.commits.iter().map(|(&(at, attempt), &stored)| {
+        let mut all = self.commits.iter().peekable();
+        // Appends to a list that have one timestamp take effect in the order of the feed.
+        let next = move || {
+            let first = all.next()?;
+            let tied = std::iter::from_fn(|| all.next_if(|((at, _), _)| *at == first.0.0));
+            let mut tied = Vec::from_iter(tied);
+            tied.push(first);
+            tied.sort_by_key(|&(&(at, attempt), _)| {
+                tallyport_model::history::Position::of(attempt, at)
+            });
+            Some(tied)
+        };
+        std::iter::from_fn(next).flatten().map(|(&(at, attempt), &stored)| {
             let call = *self.attempts.get(&attempt).expect("only a Decide commits");
             Commit { at, attempt, call, stored }
         })

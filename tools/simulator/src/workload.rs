@@ -61,6 +61,8 @@ pub struct Workload {
     watch_share: f64,
     extra_share: f64,
     sorted_set_share: f64,
+    /// Of the writes to sorted sets, how many are sales.
+    sale_share: f64,
     operator_share: f64,
     command_share: f64,
     style: commands::Style,
@@ -119,6 +121,7 @@ impl Workload {
             longest_value: rng.pick(&large::LONGEST_VALUES),
             retires: rng.chance(0.4),
             sorted_set_share: rng.pick(&[0.0, 0.0, 0.0, 0.1, 0.6]),
+            sale_share: rng.pick(&[0.0, 0.7, 0.97]),
             shards,
             wall: 0,
             serial: 0,

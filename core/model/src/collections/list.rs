@@ -3,20 +3,32 @@
 //! Positions are consecutive integers, and the header says where they begin and end. So either end and
 //! any index are one row away, and no step passes over the rows that earlier pops have deleted. An
 //! insertion or a removal in the middle moves the elements on its shorter side.
+//!
+//! An [append](ListStep::Append) that shares the list cannot know its position, since one with an earlier timestamp
+//! may be applied after it. Its element waits in the [tail], until no open transaction can come before it.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Access, CollectionKind, FieldKey, OrderedKind, Rows, ordered, try_each};
+use super::{
+    Access, CollectionKind, FieldKey, Footprint, OrderedKind, Rows, ordered,
+    tail::{self, Turn, UNDATED},
+    try_each,
+};
 use crate::{
-    Blob, Threshold, coverage,
+    Blob, Threshold, Timestamp, coverage,
     step::{Output, Reason},
 };
 
 /// A step that lacks an element also asks for at least so many of the next, for the steps that follow.
 const READ_AHEAD: Threshold = Threshold::new(64, 3);
 const PLACES: i64 = 1 << 31;
+const TAIL_PLACE: u32 = PLACES as u32 + 1;
+/// A shared append merges the tail once it has so many elements.
+const WORTH_MERGING: Threshold = Threshold::new(16, 2);
+/// Any read may have to merge the tail. So at this length, appends wait for the open ones that keep it from merging.
+const LONGEST_TAIL: Threshold = Threshold::new(2048, 12);
 
 /// The kind of collection.
 pub struct List;
@@ -70,6 +82,8 @@ pub enum ListStep {
     Find(Search),
     /// Keeps only the elements from one index to another.
     Trim(i64, i64),
+    /// Adds an element on the right, and returns nil. So many transactions can do it at once.
+    Append(Blob),
 }
 
 /// Some of the elements that are equal to one.
@@ -94,22 +108,44 @@ pub struct Ends {
     length: u64,
 }
 
+impl Ends {
+    /// The rows that are neither at these positions nor the header.
+    fn tail_length(&self, rows: &dyn Rows) -> u64 {
+        rows.count().saturating_sub(self.length.saturating_add(self.length.min(1)))
+    }
+}
+
 #[cfg(test)]
 tallyport_golden::stored_types!(ListStep, Ends);
 
 impl OrderedKind for List {
     const KIND: CollectionKind = CollectionKind::numbered(3);
     const TYPE_NAME: &'static str = "list";
+    const TAIL: Option<u32> = Some(TAIL_PLACE);
     type Step = ListStep;
     type Header = Ends;
 
     fn access(step: &ListStep) -> Access {
         use ListStep::*;
         match step {
-            Push { .. } | Rotate(..) | Set(..) | Insert { .. } => Access::Write,
+            Push { .. } | Rotate(..) | Set(..) | Insert { .. } | Append(_) => Access::Write,
             Pop(..) | Remove(_) | Trim(..) => Access::Remove,
             Length | Get(_) | Slice(..) | Find(_) => Access::Read,
         }
+    }
+
+    fn footprint(step: ListStep) -> Option<Footprint> {
+        let footprint = Footprint { kind: List::KIND, members: Default::default(), removes: false };
+        matches!(step, ListStep::Append(_)).then_some(footprint)
+    }
+
+    fn spare_members(ends: &mut Ends, rows: &mut dyn Rows, _: bool) -> Result<Option<u64>, Reason> {
+        let (notes, end) = (ends.tail_length(rows), FieldKey::at(u64::from(TAIL_PLACE) + 1));
+        // A restored tail was dated by other clocks, and must not sort after this cluster's appends.
+        let from = tail::end_of(TAIL_PLACE, rows.version());
+        // mutant: restored_tail_is_merged_first
+        let is_ahead = notes > 0 && !rows.range(&from..&end, 1)?.is_empty();
+        Ok((notes < LONGEST_TAIL.get() as u64 && !is_ahead).then_some(0))
     }
 
     fn run(step: ListStep, ends: &mut Ends, rows: &mut dyn Rows) -> Result<Output, Reason> {
@@ -117,8 +153,26 @@ impl OrderedKind for List {
         if ends.first.unsigned_abs() > 1 << 61 || ends.length > rows.count() {
             return Err(Reason::Error);
         }
+        let notes = ends.tail_length(rows);
         let mut elements = Elements { all: ends.first..ends.first + ends.length as i64, rows };
-        let output = elements.run(step)?;
+        let output = match (step, elements.rows.turn()) {
+            (ListStep::Append(element), turn @ (Turn::Ahead(_) | Turn::Late)) => {
+                coverage::reached("an element is left in a list's tail");
+                // mutant: list_merges_only_the_settled
+                if let Turn::Ahead(settled) = turn
+                    && notes >= WORTH_MERGING.get() as u64
+                {
+                    elements.merge_tail(settled)?;
+                }
+                elements.rows.add_note(element).map(|()| Output::Nil)?
+            }
+            (step, _) => {
+                if notes > 0 {
+                    elements.merge_tail(UNDATED.at)?;
+                }
+                elements.run(step)?
+            }
+        };
         *ends = Ends { first: elements.all.start, length: length(&elements.all) as u64 };
         Ok(output)
     }
@@ -139,6 +193,7 @@ pub(super) struct Audit {
 impl Audit {
     pub fn add(&mut self, row: &FieldKey, value: &[u8]) {
         match crate::integer(&row.name).map(|position| position.wrapping_sub(self.ends.first)) {
+            _ if row.place == TAIL_PLACE.into() => {}
             Some(index) if (index as u64) < self.ends.length => self.elements += 1,
             Some(_) => self.has_stray = true,
             None => self.ends = crate::codec::decode(value).unwrap_or_default(),
@@ -190,6 +245,7 @@ impl Elements<'_> {
                 elements.into_iter().try_for_each(|element| self.push(side, element))?;
                 Output::Integer(length(&self.all))
             }
+            ListStep::Append(element) => self.push(Side::Right, element).map(|()| Output::Nil)?,
             ListStep::Pop(side, count) => listing(&self.pop(side, count)?),
             ListStep::Rotate(from, to) if from == to => {
                 self.run(ListStep::Get(if from == Side::Left { 0 } else { -1 }))?
@@ -226,6 +282,14 @@ impl Elements<'_> {
                 self.keep(self.between(first, last)).map(|()| Output::Nil)?
             }
         })
+    }
+
+    /// Gives their positions to the elements of the tail that are dated no later than this.
+    fn merge_tail(&mut self, through: Timestamp) -> Result<(), Reason> {
+        let notes = tail::read(TAIL_PLACE, through, self.rows)?;
+        self.rows.set_quiet(true);
+        notes.iter().try_for_each(|(_, element)| self.push(Side::Right, element.clone()))?;
+        tail::finish_merge(notes, self.rows)
     }
 
     fn unbounded_position(&self, index: i64) -> i64 {

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{CollectionKind, FieldKey, Layout};
+use super::{CollectionKind, FieldKey, Footprint, Layout, tail::Turn};
 use crate::{
-    Blob, Threshold, codec,
+    Blob, Threshold, Timestamp, codec,
     key_scan::MAX_NAME_BYTES,
     step::{Op, Output, Reason},
 };
@@ -25,13 +25,15 @@ const HEADER_PLACE: u64 = 0;
 
 /// A kind of collection that names its own rows. Place 0 is its header's, and all others are its own.
 ///
-/// A step locks its whole key. It may run several times, on any leader and on an old snapshot, so it
-/// must depend on nothing but itself, the header and the rows.
+/// A step locks its whole key, unless it has a [footprint](OrderedKind::footprint). It may run several times,
+/// on any leader and on an old snapshot, so it must depend on nothing but itself, the header and the rows.
 pub trait OrderedKind {
     /// Its number, which is its place in the table.
     const KIND: CollectionKind;
     /// What `TYPE` calls it.
     const TYPE_NAME: &'static str;
+    /// The place of its [tail](super::tail). A kind that has footprints needs one.
+    const TAIL: Option<u32> = None;
 
     /// What can be done with it. Intents store steps, so a new variant goes at the end.
     type Step: Serialize + DeserializeOwned;
@@ -45,6 +47,22 @@ pub trait OrderedKind {
     /// Another kind of collection that the step can read, besides its own.
     fn also_reads(_step: &Self::Step) -> Option<CollectionKind> {
         None
+    }
+
+    /// The part of the collection that the step depends on, unless that is all of it. Such a step must heed
+    /// its [turn](Rows::turn).
+    fn footprint(_step: Self::Step) -> Option<Footprint> {
+        None
+    }
+
+    /// How many members can go while one is sure to stay, or nothing if no more writers may share the
+    /// collection now. Unless one of them `removes` any, zero will do.
+    fn spare_members(
+        _header: &mut Self::Header,
+        _rows: &mut dyn Rows,
+        _removes: bool,
+    ) -> Result<Option<u64>, Reason> {
+        Ok(None)
     }
 
     /// Runs a step. It must pass on any error from `rows`. A step that fails changes nothing.
@@ -120,6 +138,18 @@ pub trait Rows {
 
     /// Deletes every row of [such a collection](Rows::can_clear).
     fn clear(&mut self);
+
+    /// How the step's commit stands to the others that share the collection.
+    fn turn(&self) -> Turn;
+
+    /// The timestamp of the newest commit that has been applied to the collection.
+    fn version(&self) -> Timestamp;
+
+    /// Adds a note to the [tail](super::tail).
+    fn add_note(&mut self, note: Blob) -> Result<(), Reason>;
+
+    /// While this is on, any step may set rows, and that does not count as a write of the key.
+    fn set_quiet(&mut self, is_quiet: bool);
 }
 
 /// As [`Iterator::try_for_each`], but it goes on after an item that lacks a row, so that the rows of
@@ -244,11 +274,10 @@ pub(super) fn run<K: OrderedKind>(step: &[u8], rows: &mut dyn Rows) -> Result<Ou
     }
     let access = K::access(&step);
     let stored = rows.get(&FieldKey::at(HEADER_PLACE))?;
-    let decoded = stored.as_deref().map(codec::decode).transpose().map_err(|_| Reason::Error)?;
-    let before: K::Header = decoded.unwrap_or_default();
+    let before = header_of::<K>(stored.as_deref())?;
     let mut header = before.clone();
     let output = K::run(step, &mut header, rows)?;
-    if !access.writes() {
+    if !access.writes() && header == before {
         return Ok(output);
     }
     // The header goes with the other rows if the step clears them.
@@ -258,9 +287,27 @@ pub(super) fn run<K: OrderedKind>(step: &[u8], rows: &mut dyn Rows) -> Result<Ou
     }
     if header != before || is_stored != stored.is_some() {
         let value = (header != K::Header::default()).then(|| Blob::new(&codec::encode(&header)));
+        // Only the merging of a tail changes the header of a step that has written nothing else.
+        rows.set_quiet(true);
         rows.set(FieldKey::at(HEADER_PLACE), value)?;
     }
     Ok(output)
+}
+
+fn header_of<K: OrderedKind>(stored: Option<&[u8]>) -> Result<K::Header, Reason> {
+    stored.map_or_else(|| Ok(K::Header::default()), codec::decode).map_err(|_| Reason::Error)
+}
+
+pub(super) fn footprint<K: OrderedKind>(step: &[u8]) -> Option<Footprint> {
+    K::footprint(codec::decode(step).ok()?)
+}
+
+pub(super) fn spare_members<K: OrderedKind>(
+    rows: &mut dyn Rows,
+    removes: bool,
+) -> Result<Option<u64>, Reason> {
+    let mut header = header_of::<K>(rows.get(&FieldKey::at(HEADER_PLACE))?.as_deref())?;
+    K::spare_members(&mut header, rows, removes)
 }
 
 pub(super) fn member<K: OrderedKind>(row: &FieldKey) -> Option<&[u8]> {

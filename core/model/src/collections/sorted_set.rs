@@ -2,6 +2,7 @@
 
 mod audit;
 mod node;
+mod notes;
 mod reads;
 mod score;
 mod spelling;
@@ -10,12 +11,14 @@ mod tree;
 mod writes;
 
 pub(super) use self::audit::Audit;
+use smallvec::smallvec;
+
 use self::{
     reads::{listing, narrow},
     tree::Tree,
 };
 pub use self::{score::Score, step::*, tree::Header};
-use super::{Access, CollectionKind, FieldKey, OrderedKind, Rows};
+use super::{Access, CollectionKind, FieldKey, Footprint, OrderedKind, Rows};
 use crate::{
     Blob,
     step::{Output, Reason},
@@ -30,11 +33,12 @@ pub const MAX_SAMPLED: u64 = 100_000;
 pub struct SortedSet;
 
 #[cfg(test)]
-tallyport_golden::stored_types!(SortedSetStep, Header);
+tallyport_golden::stored_types!(SortedSetStep, Header, notes::Note);
 
 impl OrderedKind for SortedSet {
     const KIND: CollectionKind = CollectionKind::numbered(2);
     const TYPE_NAME: &'static str = "zset";
+    const TAIL: Option<u32> = Some(node::TAIL_PLACE);
     type Step = SortedSetStep;
     type Header = Header;
 
@@ -55,12 +59,36 @@ impl OrderedKind for SortedSet {
             .then_some(CollectionKind::SET)
     }
 
+    fn footprint(step: SortedSetStep) -> Option<Footprint> {
+        use SortedSetStep::*;
+        let removes = matches!(step, Remove(_));
+        let members = match step {
+            Add { members, .. } => members.into_iter().map(|(_, member)| member).collect(),
+            Remove(members) => members.into(),
+            Increment { member, .. } | Score(member) | Guard(member, _) => smallvec![member],
+            _ => return None,
+        };
+        Some(Footprint { kind: SortedSet::KIND, members, removes })
+    }
+
+    fn spare_members(
+        header: &mut Header,
+        rows: &mut dyn Rows,
+        removes: bool,
+    ) -> Result<Option<u64>, Reason> {
+        Ok(if removes { Tree { header, rows }.size_with_tail()?.checked_sub(1) } else { Some(0) })
+    }
+
     fn run(
         step: SortedSetStep,
         header: &mut Header,
         rows: &mut dyn Rows,
     ) -> Result<Output, Reason> {
         let mut tree = Tree { header, rows };
+        if step.needs_order() && !tree.is_plain_set() {
+            // mutant: order_needs_tail
+            tree.merge_tail()?;
+        }
         let number = |count: u64| Output::Integer(count as i64);
         let text = |score: Option<Score>| score.map_or(Output::Nil, |it| Output::String(it.text()));
         Ok(match step {
@@ -110,5 +138,14 @@ impl OrderedKind for SortedSet {
 
     fn show(value: &Blob) -> Blob {
         Score::split(value).map_or_else(|| value.clone(), |(score, _)| score.text())
+    }
+}
+
+impl SortedSetStep {
+    /// Whether it asks anything of the tree. A write to a member only changes that.
+    fn needs_order(&self) -> bool {
+        use SortedSetStep::*;
+        let names_members = matches!(self, Add { .. } | Increment { .. } | Remove(_));
+        !names_members && !matches!(self, Score(_) | Guard(..) | Operand { among: Some(_) })
     }
 }

@@ -5,7 +5,8 @@
 use tallyport_model::{
     Blob,
     collections::{
-        OrderedKind, SortedSet,
+        List, OrderedKind, SortedSet,
+        list::ListStep,
         sorted_set::{Only, Score, ScoreTest, SortedSetStep},
     },
     request::IdempotencyKey,
@@ -35,12 +36,13 @@ pub const SYNTAX: &str = "id (\
     SIF key member (EXISTS | ABSENT) | SADD key member | SREM key member | \
     ZIF key member (EXISTS | ABSENT | (EQ | NE | LT | LE | GT | GE) score) | \
     ZADD key score member | ZINCRBY key increment member | ZREM key member | ZSCORE key member | \
+    RPUSH key element | \
     (EXPIRE | EXPIREAT) key seconds | (PEXPIRE | PEXPIREAT) key milliseconds | PERSIST key | \
     (EVAL script | EVALSHA sha) numkeys [key...] numargs [argument...] | \
     NOTE text)...";
 
 /// What a clause does, and whether it names a field or a member.
-static CLAUSES: Keywords<(Verb, bool), 26> = Keywords::new([
+static CLAUSES: Keywords<(Verb, bool), 27> = Keywords::new([
     ("IF", (Verb::If, false)),
     ("ADD", (Verb::Add, false)),
     ("SET", (Verb::Set, false)),
@@ -59,6 +61,7 @@ static CLAUSES: Keywords<(Verb, bool), 26> = Keywords::new([
     ("ZINCRBY", (Verb::AddScore, true)),
     ("ZREM", (Verb::RemoveScore, true)),
     ("ZSCORE", (Verb::GetScore, true)),
+    ("RPUSH", (Verb::Append, false)),
     ("EXPIRE", (Verb::Expire(expiry::EX), false)),
     ("PEXPIRE", (Verb::Expire(expiry::PX), false)),
     ("EXPIREAT", (Verb::Expire(expiry::EXAT), false)),
@@ -118,6 +121,7 @@ enum Verb {
     AddScore,
     RemoveScore,
     GetScore,
+    Append,
     Expire(Unit),
     Persist,
     Note,
@@ -194,7 +198,8 @@ pub fn find_keys<'a>(arguments: Arguments<'a>, keys: &mut Vec<&'a [u8]>) -> Opti
         place += match verb {
             Verb::Get | Verb::Delete | Verb::Persist | Verb::Note | Verb::Eval { .. } => 0,
             Verb::OnSet(_) | Verb::RemoveScore | Verb::GetScore => 0,
-            Verb::Add | Verb::Set | Verb::SetScore | Verb::AddScore | Verb::Expire(_) => 1,
+            Verb::Add | Verb::Set | Verb::SetScore | Verb::AddScore => 1,
+            Verb::Append | Verb::Expire(_) => 1,
             // Every comparison's name has two letters, and the other tests take no operand.
             Verb::If | Verb::IfMember | Verb::IfScore => {
                 1 + usize::from(arguments.get(place)?.len() == 2)
@@ -251,6 +256,7 @@ fn rare_clause(verb: Verb, key: &[u8], words: &mut Words, plan: &mut Plan) -> Re
         Verb::GetScore => {
             return plan.ask(key, SortedSet::op(&SortedSetStep::Score(words.member()?)));
         }
+        Verb::Append => List::op(&ListStep::Append(words.operand()?.into())),
         Verb::Expire(unit) => expiry::change(words.lifetime(unit, plan)?, Conditions::default()),
         Verb::Persist => expiry::removal(),
         Verb::Note => return words.note(key),

@@ -6,10 +6,11 @@
 use std::ops::Range;
 
 use tallyport_model::{
-    Blob, Threshold,
+    Blob, Threshold, Timestamp,
     collections::{
         Access, CollectionKind, CollectionOp, FieldKey, MAX_ROW_NAME_BYTES, MAX_ROWS, Rows,
         sorted_set::MAX_LISTED,
+        tail::{self, Turn},
     },
     coverage,
     step::{MAX_VALUE_BYTES, Output, Reason},
@@ -86,8 +87,8 @@ pub fn run(
     }
     let meta = KeyMeta { kind: kind.unwrap_or(op.kind()), ..overlay.meta };
     work.missing.clear();
-    let (access, replaced) = (op.access(), Vec::new());
-    let mut rows = OverlaidRows { overlay, key, work, kind, access, replaced, uncleared: None };
+    let before = (overlay.written, overlay.notes);
+    let mut rows = OverlaidRows::new(overlay, key, work, op.access());
     let mut result = op.run(&mut rows);
     let OverlaidRows { replaced, uncleared, .. } = rows;
     if !work.missing.is_empty() {
@@ -98,6 +99,7 @@ pub fn run(
             *overlay = *uncleared;
         }
         replaced.into_iter().rev().for_each(|(row, was)| overlay.set_row(key, row, was));
+        (overlay.written, overlay.notes) = before;
     }
     // A step may delete the last row before it adds another, and the key then keeps its expiry.
     if overlay.value != Value::Missing {
@@ -106,19 +108,45 @@ pub fn run(
     result
 }
 
+/// See [`CollectionKind::spare_members`]. It fails if rows that it needs are not in memory.
+pub fn spare_members(key: &Key, removes: bool) -> Result<Option<u64>, Reason> {
+    let (overlay, work) = (&mut Overlay::of(key), &mut RowWork::default());
+    key.meta.kind.spare_members(&mut OverlaidRows::new(overlay, key, work, Access::Read), removes)
+}
+
 struct OverlaidRows<'a> {
     overlay: &'a mut Overlay,
     key: &'a Key,
     work: &'a mut RowWork,
     kind: Option<CollectionKind>,
     access: Access,
+    /// See [`Rows::set_quiet`].
+    is_quiet: bool,
     /// Each row that the step has set, with the value that it had.
     replaced: Vec<(FieldKey, Option<Blob>)>,
     /// If the step has cleared the rows, the overlay as it was then. Later changes need no undoing.
     uncleared: Option<Box<Overlay>>,
 }
 
-impl OverlaidRows<'_> {
+impl<'a> OverlaidRows<'a> {
+    fn new(overlay: &'a mut Overlay, key: &'a Key, work: &'a mut RowWork, access: Access) -> Self {
+        let (kind, replaced) = (overlay.collection_kind(), Vec::new());
+        OverlaidRows {
+            overlay,
+            key,
+            work,
+            kind,
+            access,
+            is_quiet: false,
+            replaced,
+            uncleared: None,
+        }
+    }
+
+    fn may_set(&self) -> bool {
+        self.access.writes() || self.is_quiet
+    }
+
     fn find(&mut self, row: &FieldKey) -> Result<Option<Blob>, Reason> {
         if row.place >= FieldKey::END || row.name.len() > MAX_ROW_NAME_BYTES {
             return Err(Reason::TooLarge);
@@ -165,7 +193,7 @@ impl Rows for OverlaidRows<'_> {
     }
 
     fn set(&mut self, row: FieldKey, value: Option<Blob>) -> Result<Option<Blob>, Reason> {
-        if !self.access.writes() {
+        if !self.may_set() {
             return Err(Reason::Error);
         }
         if value.as_ref().is_some_and(|value| value.len() > MAX_VALUE_BYTES) {
@@ -180,7 +208,10 @@ impl Rows for OverlaidRows<'_> {
                 self.replaced.push((row.clone(), was.clone()));
             }
             let growth = Growth::of(&row.name, was.as_deref(), value.as_deref());
+            // mutant: merge_is_no_write
+            let is_written = self.overlay.written || !self.is_quiet;
             self.overlay.grow_by_row(growth, row, value);
+            self.overlay.written = is_written;
         }
         Ok(was)
     }
@@ -206,7 +237,7 @@ impl Rows for OverlaidRows<'_> {
     }
 
     fn deduce(&mut self, row: &FieldKey, value: Option<&[u8]>) {
-        if self.access.writes() && self.overlay.known_row(self.key, row).is_none() {
+        if self.may_set() && self.overlay.known_row(self.key, row).is_none() {
             coverage::reached("a step deduces a row that is not in memory");
             self.overlay.fields.insert(row.clone(), value.map(Blob::new));
             self.work.deduced.extend(value.map(|value| (row.clone(), value.into())));
@@ -223,5 +254,30 @@ impl Rows for OverlaidRows<'_> {
         cleared.set(self.key, None, None);
         let uncleared = std::mem::replace(self.overlay, cleared);
         self.uncleared.get_or_insert_with(|| Box::new(uncleared));
+    }
+
+    fn turn(&self) -> Turn {
+        match self.overlay.turn {
+            _ if self.kind.is_none() => Turn::Last,
+            // Its own notes give it no cause to merge a tail that its trial had no cause to load.
+            Turn::Ahead(_) if self.overlay.notes > 0 => Turn::Late,
+            turn => turn,
+        }
+    }
+
+    fn version(&self) -> Timestamp {
+        self.key.version
+    }
+
+    fn add_note(&mut self, note: Blob) -> Result<(), Reason> {
+        let place = self.kind.and_then(CollectionKind::tail).ok_or(Reason::Error)?;
+        let row = tail::row(place, tail::UNDATED, self.overlay.notes);
+        self.overlay.notes += 1;
+        self.deduce(&row, None);
+        self.set(row, Some(note)).map(drop)
+    }
+
+    fn set_quiet(&mut self, is_quiet: bool) {
+        self.is_quiet = is_quiet;
     }
 }

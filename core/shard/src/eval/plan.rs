@@ -18,6 +18,7 @@ use tallyport_model::{
     Blob, HashSet, Threshold,
     activity::{self, Action, RequestName, Scope},
     codec,
+    collections::{CollectionKind, tail::Turn},
     protocol::{Attempt, Refusal},
     request::Receipt,
     step::{MAX_WRITE_REPLY_BYTES, Op, Output, Reason, ScriptOp, Step, StepError, Stop},
@@ -39,10 +40,11 @@ use crate::{
     history::{Effects, Writes},
     ids::{BatchId, KeyId},
     keyspace::steps::Keyspace,
-    locks::{LockRequest, LockTable, add_requests},
+    locks::{LockRequest, LockTable, Members, add_requests},
     mvcc::{
         cache::Cache,
         census::ReadPoint,
+        key::Key,
         overlay::{Overlay, Pool},
     },
     row_keys::{FieldKey, Space},
@@ -52,6 +54,9 @@ use crate::{
 const MAX_STEPS: usize = 125_000;
 /// So many steps fit in a log entry, whatever their keys and values.
 const FEW_STEPS: Threshold = Threshold::new(16, 2);
+
+/// One request locks the members of no more collections than this in one shard.
+const MAX_SHARED_COLLECTIONS: usize = 256;
 
 type Overlays = SmallVec<[Overlay; 4]>;
 
@@ -76,6 +81,8 @@ struct Extras {
     /// For each key that the steps draw from, by its place, what they may draw.
     draws: BTreeMap<usize, Draws>,
     has_script_ops: bool,
+    /// For each key, by its place, how the plan's commit stands to the others on it. All are last if it is empty.
+    turns: Vec<Turn>,
 }
 
 /// What a plan's steps would do.
@@ -127,6 +134,7 @@ impl Plan {
                 order,
                 draws: plan.find_draws(),
                 has_script_ops,
+                turns: Vec::new(),
             }));
         }
         plan.keys().for_each(|key| cache.pin(key));
@@ -256,6 +264,31 @@ impl Plan {
         requests
     }
 
+    /// Narrows its requests for collections to their [members](Members), wherever it can.
+    pub fn narrow_locks(&self, requests: &mut Vec<LockRequest>, cache: &Cache, locks: &LockTable) {
+        if !self.keys.iter().any(|&id| cache[id].meta.kind != CollectionKind::HASH) {
+            return;
+        }
+        let mut all = Vec::from_iter(self.keys.iter().map(|_| Members::default()));
+        for (step, &place) in self.steps.iter().zip(&self.places) {
+            all[place as usize].include(&step.op, &cache[self.keys[place as usize]]);
+        }
+        // Each narrowing moves the later requests, so a request with very many keys locks them whole.
+        let sharing = all.into_iter().zip(&self.keys).filter(|(it, _)| it.may_share());
+        for (members, &id) in sharing.take(MAX_SHARED_COLLECTIONS) {
+            // Without the rows that would show it to be safe, the key stays locked whole.
+            _ = members.narrow((id, &cache[id]), locks, requests);
+        }
+    }
+
+    /// Takes note of how its commit stands to the others on each key. It must be made at once.
+    pub fn set_turns(&mut self, cache: &Cache, turn: impl Fn((KeyId, &Key)) -> Turn) {
+        let turns = self.keys.iter().map(|&id| turn((id, &cache[id])));
+        if turns.clone().any(|turn| turn != Turn::Last) || self.extras.is_some() {
+            self.extras.get_or_insert_default().turns = turns.collect();
+        }
+    }
+
     /// Whether its steps were worked out from an earlier read. A failure then means something only
     /// if they are all tried in order, so that a key that has changed since is noticed first.
     pub fn may_be_outdated(&self) -> bool {
@@ -352,6 +385,8 @@ impl Plan {
     ) -> Result<(Evaluation, Vec<Output>), StepError> {
         let mut overlays = self.overlays(cache);
         self.fit_to_keys(&mut overlays, cache);
+        let turns = self.extras.iter().flat_map(|extras| &extras.turns);
+        overlays.iter_mut().zip(turns).for_each(|(overlay, &turn)| overlay.turn = turn);
         let (mut outputs, mut size, mut deduced) = (Vec::new(), 0, Vec::new());
         // mutant: script_reads_are_checked
         let validates = self.has_script_ops() && !spent.rows.is_replay;

@@ -181,6 +181,9 @@ impl History {
         clock: &Clock,
         ctx: &mut Context,
     ) {
+        for overlay in overlays.iter_mut().filter(|overlay| overlay.notes > 0) {
+            overlay.date_notes(Position::of(origin.attempt, stamp.at));
+        }
         if self.is_recorded(stamp.at) {
             let mut record = self.begin_record(ctx);
             for ((id, requests), overlay) in with_locks(keys, requests).zip(&*overlays) {

@@ -21,6 +21,7 @@ use tallyport_model::{
 use super::{
     EXPIRY_PRIORITY, HolderStatus, LockHolder, LockRequest, LockResult, LockWaiter, Mode, Owner,
     escrow::{Pool, Verdict},
+    members::Claim,
     small_set::SmallSet,
     verify::Users,
 };
@@ -75,6 +76,8 @@ pub struct Lock {
     inherited: u32,
     /// What the holders that share a counter add up to.
     pool: Pool,
+    /// The same for those that share a collection.
+    pub(super) claims: Claim,
     delegation: Option<Delegation>,
     /// The holders that will write, by the timestamp that each will commit above.
     writers: SmallSet<(Timestamp, Attempt)>,
@@ -117,6 +120,13 @@ impl Lock {
 
     pub fn has_writer(&self) -> bool {
         self.held_modes().any(Mode::writes)
+    }
+
+    /// See [`LockTable::writers_of`](super::LockTable::writers_of).
+    pub(super) fn writers(&self) -> (usize, Option<Timestamp>) {
+        let modes = Mode::ALL.into_iter().filter(|mode| mode.writes());
+        let count: u32 = modes.map(|mode| self.held[mode as usize]).sum();
+        (count as usize, self.writers.first().map(|&(commits_above, _)| commits_above))
     }
 
     pub fn holders(&self) -> impl Iterator<Item = Attempt> {
@@ -218,6 +228,7 @@ impl Lock {
         let is_member = request.mode == Mode::Delegated;
         assert!(is_member || self.delegation.is_none(), "only members hold a delegated counter");
         self.held[request.mode as usize] += 1;
+        self.claims += request.claim;
         self.inherited += u32::from(holder.is_inherited);
         if let Some(escrow) = request.shared_escrow() {
             self.pool.add(escrow);
@@ -233,6 +244,7 @@ impl Lock {
         let was_held = self.holders.remove(&(holder.status, request.mode, holder.owner));
         assert!(was_held, "{holder:?} released a lock that it did not hold");
         self.held[request.mode as usize] -= 1;
+        self.claims -= request.claim;
         self.inherited -= u32::from(holder.is_inherited);
         if !self.is_held_in(Mode::Delegated) {
             self.delegation = None;
@@ -532,7 +544,8 @@ impl Lock {
         }
         verify!(self.holders.iter().eq(expected.holders.iter()), "its holders are not its intents");
         verify!(
-            (self.held, self.inherited) == (expected.held, expected.inherited),
+            (self.held, self.inherited, self.claims)
+                == (expected.held, expected.inherited, expected.claims),
             "it miscounts its holders"
         );
         verify!(self.pool == expected.pool, "its pool is not the sum of its pending adds");

@@ -1,9 +1,10 @@
-//! The clauses by which an operator can make a lost write to a set or a sorted set again.
+//! The clauses by which an operator can make a lost write to a set, a sorted set or a list again.
 
 use tallyport_model::{
     Blob,
     collections::{
-        OrderedKind, SortedSet,
+        List, OrderedKind, SortedSet,
+        list::ListStep,
         sorted_set::{Only, SortedSetStep},
     },
     step::{Op, WriteOp},
@@ -18,6 +19,9 @@ pub fn member_clause(op: &Op) -> Option<(&'static str, Vec<Blob>)> {
             WriteOp::Remove(member) => Some(("SREM", vec![member.clone()])),
             _ => None,
         };
+    }
+    if let Some(ListStep::Append(element)) = List::step(op) {
+        return Some(("RPUSH", vec![element]));
     }
     match SortedSet::step(op)? {
         SortedSetStep::Add { ref members, only: ALWAYS, .. }

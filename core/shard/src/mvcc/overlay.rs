@@ -7,8 +7,12 @@ mod changed;
 
 use tallyport_model::{
     Blob, Threshold,
-    collections::CollectionKind,
+    collections::{
+        CollectionKind,
+        tail::{self, Turn},
+    },
     cpu_cost::CpuCost,
+    history::Position,
     integer,
     step::{Op, OpRef, Output, OutputRef, Pairs, Reason, ScriptOp},
 };
@@ -72,6 +76,9 @@ pub struct Overlay {
     pub edited: Option<Box<Edited>>,
     /// Where random draws come from, if the hash or set is too large to load for them.
     pub pool: Option<Box<Pool>>,
+    /// How its commit stands to others that share the collection, and how many notes it has added to the [tail].
+    pub turn: Turn,
+    pub notes: u16,
 }
 
 impl Overlay {
@@ -89,6 +96,8 @@ impl Overlay {
             deletes_all_fields: false,
             edited: None,
             pool: None,
+            turn: Turn::Last,
+            notes: 0,
         }
     }
 
@@ -167,6 +176,19 @@ impl Overlay {
     pub fn finish(&mut self) {
         if let Some(text) = self.edited.take() {
             self.value = Value::String(Blob::new(&text.0));
+        }
+    }
+
+    /// Names its notes by the position of their commit, which an anchor learns only after it has evaluated.
+    #[cold]
+    pub fn date_notes(&mut self, position: Position) {
+        let Some(place) = self.meta.kind.tail() else { return };
+        for number in 0..self.notes {
+            let undated = tail::row(place, tail::UNDATED, number);
+            if let Some(note @ Some(_)) = self.fields.get(&undated).cloned() {
+                self.fields.insert(undated, None);
+                self.fields.insert(tail::row(place, position, number), note);
+            }
         }
     }
 

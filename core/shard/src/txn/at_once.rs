@@ -6,7 +6,7 @@
 //! end in the same [code](super::commit).
 
 use tallyport_model::{
-    Address, Clock, Instant, Slot,
+    Address, Clock, Instant, Slot, Timestamp,
     activity::{self, Action, RequestName, Scope},
     cpu_cost::CpuCost,
     protocol::{Attempt, Refusal, TxnMeta},
@@ -172,7 +172,7 @@ impl Leader {
         };
         match edited {
             Ok(()) => {}
-            Err(Exit::NotPlain) => self.evaluate_on_overlays(steps, draft, engine)?,
+            Err(Exit::NotPlain) => self.evaluate_on_overlays(steps, holds, draft, engine)?,
             Err(Exit::MustWait) => return None,
         }
         if draft.outputs.as_bytes().len() > self.tuning.large {
@@ -206,18 +206,21 @@ impl Leader {
     fn evaluate_on_overlays(
         &mut self,
         steps: StepsRef,
+        holds: bool,
         draft: &mut Draft,
         engine: &mut Engine,
     ) -> Option<()> {
         self.stir();
-        let Leader { cache, locks, range, .. } = self;
+        let Leader { cache, locks, range, intents, .. } = self;
         draft.clear();
         // Unlike an edit, an overlay may do what cannot be undone.
         // mutant: pins_at_once
         cache.held_since.is_none().then_some(())?;
-        draft.evaluate(steps, *range, cache, engine)?;
+        // A Prepare keeps only its outputs, so it takes the cheapest turn, which is a late one.
+        let turn = |key: (_, &_)| intents.turn(key, holds.then_some(Timestamp(0)), locks);
+        draft.evaluate(steps, *range, &turn, cache, engine)?;
         draft.choose_locks(steps, |key, removes| is_indivisible(key, removes, cache, locks));
-        Some(())
+        draft.narrow_locks(cache, locks)
     }
 
     /// The latest that the wall time can have been when a request came that is only now received.

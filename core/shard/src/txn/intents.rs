@@ -16,6 +16,7 @@ use tallyport_model::{
     Address, Blob, Clock, Endpoint, HashMap, Instant, NodeId, Slot, Timestamp,
     activity::Action,
     codec::{self, Malformed},
+    collections::tail::Turn,
     coverage, prefetch,
     protocol::{Attempt, Commit, TxnMeta},
     rows::Change,
@@ -351,6 +352,30 @@ impl Intents {
         let mut intents = attempts.iter().filter_map(|it| self.open.get(it));
         // mutant: stalled_export_leaves
         intents.any(|intent| intent.arrived + STALLED_AFTER <= now)
+    }
+
+    /// How a commit stands to the others on a collection. It is that of an intent on this key, which commits at
+    /// this timestamp, or else an anchor's, which is about to take a new one.
+    pub fn turn(
+        &self,
+        (id, key): (KeyId, &Key),
+        intent_at: Option<Timestamp>,
+        locks: &LockTable,
+    ) -> Turn {
+        if key.value.fields() == 0 || key.meta.kind.is_hashed() {
+            return Turn::Last;
+        }
+        // mutant: late_commit_is_noticed
+        if intent_at.is_some_and(|at| at <= key.version) {
+            return Turn::Late;
+        }
+        let (writers, published) = locks.writers_of(id);
+        // mutant: append_heeds_open_intents
+        if writers <= usize::from(intent_at.is_some()) {
+            return Turn::Last;
+        }
+        let unlogged = self.unlogged.front().map(|&(.., clock)| clock);
+        Turn::Ahead(published.into_iter().chain(unlogged).min().unwrap_or_default())
     }
 
     /// Every commit at or below this has been applied here. It may be revealed only once the

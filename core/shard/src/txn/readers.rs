@@ -3,15 +3,17 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Address, Clock, HashMap, Instant, Timestamp, coverage,
+    Address, Clock, HashMap, Instant, Timestamp,
+    collections::Footprint,
+    coverage,
     protocol::{Confirmation, LeaderAck, ReadPass, Refusal, RequestId, ToCoordinator},
-    step::{Output, UnixMillis},
+    step::{Op, Output, UnixMillis},
 };
 
 use super::{context::TxnContext, intents::Intents, job::table::Jobs};
 use crate::{
     eval::plan::{Plan, RequestOutputs},
-    ids::RoundId,
+    ids::{KeyId, RoundId},
     keyspace::{
         clocks::Arrival,
         steps::{self, keyspace_ops},
@@ -271,7 +273,8 @@ pub(super) fn hide_unsettled(
     for (index, step, key) in plan.answered_steps() {
         locks.inflate(key);
         // mutant: guard_check_of_overdue_key
-        if locks.pending_write(key, step.op.field()).is_some() || cache[key].meta.is_overdue(clock)
+        if pending_writes(&step.op, key, cache, locks).next().is_some()
+            || cache[key].meta.is_overdue(clock)
         {
             // mutant: guard_check_unsettled
             outputs[index] = Output::Nil;
@@ -289,7 +292,7 @@ fn locks_blocking(
     ctx: &TxnContext,
 ) -> Vec<LockId> {
     let steps = plan.steps_with_keys();
-    let written = steps.filter_map(|(step, key)| ctx.locks.pending_write(key, step.op.field()));
+    let written = steps.flat_map(|(step, key)| pending_writes(&step.op, key, ctx.cache, ctx.locks));
     let blocks =
         |id: &LockId| ctx.locks.get_inflated(id).is_some_and(|it| it.blocks_reader(position));
     let mut blocking: Vec<_> = written.filter(blocks).collect();
@@ -301,6 +304,23 @@ fn locks_blocking(
     blocking.sort_unstable();
     blocking.dedup();
     blocking
+}
+
+/// The locks on which a write is pending to what a step reads.
+fn pending_writes(
+    op: &Op,
+    key: KeyId,
+    cache: &Cache,
+    locks: &LockTable,
+) -> impl Iterator<Item = LockId> {
+    let pending = locks.pending_write(key, op.field());
+    // Those who hold the fields of a missing key may yet make it a hash.
+    // mutant: member_read_heeds_kind
+    let is_of_kind = |it: &Footprint| it.kind == cache[key].meta.kind && !op.writes();
+    let footprint = pending.as_ref().and_then(|_| op.footprint()).filter(is_of_kind);
+    let whole = pending.filter(|_| footprint.is_none());
+    let members = footprint.into_iter().flat_map(|it| it.members);
+    whole.into_iter().chain(members.filter_map(move |name| locks.pending_write(key, Some(&name))))
 }
 
 /// The keys that an intent may create or delete, and that the plan counts or lists.

@@ -96,12 +96,13 @@ impl Leader {
         clock: &mut Clock,
     ) {
         self.stir();
-        let (attempt, mut commit) = (intent.holder.owner.attempt, Some(commit));
+        let (attempt, at, mut commit) = (intent.holder.owner.attempt, commit.at, Some(commit));
         if let Some(engine) = engine.filter(|_| intent.flat.edits.is_empty()) {
             let id = intent.flat.receipt.map(|id| &*self.cache[id].name);
             let _activity = enter(Action::Resolve, attempt, intent.flat.steps.view(), id);
             self.with_draft(|leader, draft| {
-                draft.replay(&intent.flat, &mut leader.cache, engine)?;
+                let turn = |key: (_, &_)| leader.intents.turn(key, Some(at), &leader.locks);
+                draft.replay(&intent.flat, &turn, &mut leader.cache, engine)?;
                 let writes = draft.writes(intent.flat.steps.view(), Some(&intent.requests));
                 commit.take().map(|commit| leader.apply_commit(&intent, writes, commit, clock))
             });
@@ -118,6 +119,8 @@ impl Leader {
         let _activity = plan.enter(Action::Resolve, attempt, plan.id(&self.cache));
         let name = BlockedRequest::Intent(attempt);
         intent.wait = plan.load(name, Limits::Replay, &mut self.cache, &mut self.outbox).err();
+        let plan = intent.plan.as_deref_mut().expect("it has just been given one");
+        plan.set_turns(&self.cache, |key| self.intents.turn(key, Some(commit.at), &self.locks));
         let plan = intent.plan.as_deref().expect("it has just been given one");
         // mutant: cap_entry
         let postponed = intent.wait.is_none() && self.batch_is_full();

@@ -27,6 +27,7 @@ mod lines;
 mod lock_order;
 mod loss_scans;
 mod lost_shards;
+mod members;
 mod model;
 mod once;
 mod ordered_kinds;

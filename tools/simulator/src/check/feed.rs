@@ -19,7 +19,7 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use super::{Replay, sequential::Value, sorted_sets};
+use super::{Replay, lists, sequential::Value, sorted_sets};
 use crate::{
     history::{Call, Commit},
     promise::{Promise, Verdict, ensure},
@@ -232,8 +232,17 @@ impl<'a> FeedCheck<'a> {
         ensure!(keys.iter().all(|it| named.contains(&it.key)), WholeFeed, "{keys:?} has others");
         for key in named {
             let (old, new) = self.replay.keys[key].around(commit.at, commit.call);
-            let mut own = keys.iter().filter(|it| it.key == *key);
-            let replayed = own.try_fold(old.clone(), apply);
+            let own = || keys.iter().filter(|it| it.key == *key);
+            let replay = |tail| own().try_fold(old.clone(), |value, it| apply(value, it, tail));
+            // The model does not know how many of a list's last elements were in its tail.
+            let merged = own().flat_map(|it| &it.changes).filter(|it| leaves_tail(it).is_some());
+            let (merged, most) =
+                (merged.count(), if let Value::List(all) = old.bare() { all.len() } else { 0 });
+            let mut longer = (merged + 1..=most).take_while(|_| merged > 0).map(replay);
+            let replayed = replay(merged)
+                .filter(|it| it == new)
+                .or_else(|| longer.find(|it| it.as_ref() == Some(new))?)
+                .or_else(|| replay(merged));
             ensure!(
                 replayed.as_ref() == Some(new),
                 WholeFeed,
@@ -292,18 +301,45 @@ impl<'a> FeedCheck<'a> {
     }
 }
 
-/// What a consumer makes of a key, unless one of the changes does not fit it.
-fn apply(value: Value, KeyChanges { changes, expiry, .. }: &KeyChanges) -> Option<Value> {
+/// What a consumer makes of a key, unless one of the changes does not fit it. If it is a list, so many
+/// of its elements were in its tail.
+fn apply(
+    value: Value,
+    KeyChanges { changes, expiry, .. }: &KeyChanges,
+    tail: usize,
+) -> Option<Value> {
     let (value, expires) = match value {
         Value::Expiring(value, at) => (*value, Some(at)),
         value => (value, None),
     };
     let (was, expires_now) = expiry.unwrap_or((expires, expires));
-    let value = changes.iter().try_fold(value, apply_change).filter(|_| was == expires)?;
+    let (value, mut tail) = value.without_last(tail)?;
+    for before in changes.iter().filter_map(leaves_tail) {
+        let first = (!tail.is_empty()).then(|| tail.remove(0))?;
+        (*before == OldValue::Omitted || *before == OldValue::Value(first)).then_some(())?;
+    }
+    tail.extend(changes.iter().filter_map(|it| in_tail(it)?.1.clone()));
+    let mut others = changes.iter().filter(|it| in_tail(it).is_none());
+    let value =
+        others.try_fold(value, apply_change).filter(|_| was == expires)?.followed_by(&tail)?;
     Some(match expires_now {
         Some(at) => Value::Expiring(Box::new(value), at),
         None => value,
     })
+}
+
+/// What a row in a list's tail was and has become.
+fn in_tail(Change { target, edit }: &Change) -> Option<(&OldValue, &Option<Blob>)> {
+    match (target, edit) {
+        (Target::Row { kind: List::KIND, place, name }, Edit::Replace { before, after }) => {
+            lists::is_in_tail(*place, name).then_some((before, after))
+        }
+        _ => None,
+    }
+}
+
+fn leaves_tail(change: &Change) -> Option<&OldValue> {
+    Some(in_tail(change)?.0).filter(|before| **before != OldValue::Absent)
 }
 
 fn apply_change(value: Value, Change { target, edit }: &Change) -> Option<Value> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tallyport_model::{
     Blob,
     collections::list::{ListStep, Search, Side},
+    control::{Content, Entry},
     step::{Output, Reason},
 };
 
@@ -12,6 +13,39 @@ use super::sequential::Value;
 
 /// Each element by its position.
 pub type Positions = BTreeMap<i64, Blob>;
+
+/// Whether a row of a list holds an element that has yet to be given its position.
+pub fn is_in_tail(place: u32, name: &[u8]) -> bool {
+    place == (1 << 31) + 1 && name.len() == 44 && name.iter().all(u8::is_ascii_digit)
+}
+
+/// Gives each element in a list's tail the position that it will have, as a field. A key's other rows come first.
+#[derive(Default)]
+pub struct Tails(BTreeMap<Blob, i64>);
+
+impl Tails {
+    pub fn place(&mut self, mut entry: Entry) -> Entry {
+        if let Content::Field { field, .. } = &entry.content
+            && let Some(position) = tallyport_model::integer(field)
+        {
+            let last = self.0.entry(entry.name.clone()).or_insert(position);
+            *last = position.max(*last);
+        } else if let Content::Row { place, name, value } = &entry.content
+            && is_in_tail(*place, name)
+        {
+            let last = self.0.entry(entry.name.clone()).or_insert(-1);
+            *last += 1;
+            entry.content = Content::Field { field: (*last).into(), value: value.clone() };
+        }
+        entry
+    }
+}
+
+/// The name of the entry's row, if that is in a list's tail.
+pub fn name_in_tail(entry: &Entry) -> Option<&Blob> {
+    let Content::Row { place, name, .. } = &entry.content else { return None };
+    is_in_tail(*place, name).then_some(name)
+}
 
 struct Model {
     first: i64,
@@ -32,6 +66,22 @@ impl Value {
         let output = model.run(step)?;
         *self = Value::of_positions((model.first..).zip(model.elements).collect());
         Ok(output)
+    }
+
+    /// Appends elements, unless there are some and it is no list.
+    pub(super) fn followed_by(mut self, elements: &[Blob]) -> Option<Value> {
+        let append = |it: &Blob| self.apply_to_list(ListStep::Append(it.clone())).ok().map(drop);
+        elements.iter().try_for_each(append).map(|()| self)
+    }
+
+    /// Parts a list from so many of its last elements.
+    pub(super) fn without_last(&self, count: usize) -> Option<(Value, Vec<Blob>)> {
+        let Value::List(all) = self else {
+            return (count == 0).then(|| (self.clone(), Vec::new()));
+        };
+        let mut all = Vec::from_iter(all.clone());
+        let last = all.split_off(all.len().checked_sub(count)?).into_iter().map(|it| it.1);
+        Some((Value::of_positions(all.into_iter().collect()), last.collect()))
     }
 
     pub(super) fn of_positions(all: Positions) -> Value {
@@ -57,6 +107,10 @@ impl Model {
                     .filter(|_| creates || length > 0)
                     .for_each(|it| self.push(side, it));
                 Output::Integer(self.elements.len() as i64)
+            }
+            ListStep::Append(element) => {
+                self.push(Side::Right, element);
+                Output::Nil
             }
             ListStep::Pop(..) if length == 0 => Output::Nil,
             ListStep::Pop(side, count) => {

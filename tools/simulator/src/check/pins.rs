@@ -14,6 +14,7 @@ use tallyport_model::{
 use super::{
     Replay,
     keyspace::Moment,
+    lists::{self, Tails},
     sequential::Value,
     sorted_sets::{self, without_tree},
 };
@@ -112,10 +113,13 @@ impl Replay<'_> {
             .flat_map(|(key, value)| entries(key, value, None))
             .map(|it| (place(&it), it))
             .collect();
-        let (mut page, mut current_key) = (page, None);
+        let (mut page, mut current_key, mut tails) = (page, None, Tails::default());
         loop {
-            for entry in &page.entries {
-                let comparable = without_tree(entry);
+            // A tail's positions follow from earlier rows, so it is judged when the first page is.
+            let is_judged =
+                |entry: &&Entry| from.is_empty() || lists::name_in_tail(entry).is_none();
+            for entry in page.entries.iter().filter(is_judged) {
+                let comparable = without_tree(entry).map(|it| tails.place(it));
                 let expected = comparable.as_ref().and_then(|it| unseen.remove(&place(it)));
                 ensure!(
                     expected == comparable,
@@ -160,7 +164,10 @@ impl Replay<'_> {
             self.state_at(Moment::at(*at)).flat_map(|(key, value)| entries(key, value, None));
         let mut unseen: HashMap<_, _> = expected.map(|it| (place(&it), it)).collect();
         let mut outcomes = HashMap::default();
-        let restored = Vec::from_iter(restored.iter().filter_map(without_tree));
+        let (mut restored, mut tails) =
+            (Vec::from_iter(restored.iter().filter_map(without_tree)), Tails::default());
+        restored.sort_by_key(|entry| lists::name_in_tail(entry).cloned());
+        let restored = Vec::from_iter(restored.into_iter().map(|entry| tails.place(entry)));
         for entry in &restored {
             if let Content::Receipt(receipt) = &entry.content {
                 outcomes.insert(&entry.name, &receipt.outcome);

@@ -20,6 +20,11 @@ pub enum Value {
 }
 
 impl Value {
+    /// Without its expiry.
+    pub fn bare(&self) -> &Value {
+        if let Value::Expiring(value, _) = self { value } else { self }
+    }
+
     /// The steps of a `TXN`, on a value that has been parted from its expiry.
     pub fn apply_plain(&mut self, op: &Op) -> Result<Output, Reason> {
         let field = op.field();

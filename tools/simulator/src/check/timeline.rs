@@ -1,9 +1,42 @@
 //! Every value that one key has had, in timestamp order, and which of them a request could see.
 
-use tallyport_model::{Blob, Timestamp, step::Op};
+use tallyport_model::{
+    Blob, Timestamp,
+    collections::{List, OrderedKind, SortedSet, list::ListStep, sorted_set::SortedSetStep},
+    step::{Op, ReadOp, WriteOp},
+};
 
 use super::sequential::Value;
 use crate::rng::Time;
+
+/// The fields or members that an operation is confined to, unless it needs the whole key. An append has none.
+pub fn parts(op: &Op) -> Option<Vec<Blob>> {
+    match op {
+        _ if let Some(field) = op.field() => Some(vec![field.clone()]),
+        Op::ReadOp(ReadOp::IsMember(member) | ReadOp::MemberGuard { member, .. }) => {
+            Some(vec![member.clone()])
+        }
+        Op::WriteOp { edit, .. } if let WriteOp::Insert(it) | WriteOp::Remove(it) = &**edit => {
+            Some(vec![it.clone()])
+        }
+        _ if let Some(ListStep::Append(_)) = List::step(op) => Some(Vec::new()),
+        _ => match SortedSet::step(op)? {
+            SortedSetStep::Add { members, .. } => {
+                Some(members.into_iter().map(|it| it.1).collect())
+            }
+            SortedSetStep::Remove(members) => Some(members),
+            SortedSetStep::Increment { member, .. }
+            | SortedSetStep::Score(member)
+            | SortedSetStep::Guard(member, _) => Some(vec![member]),
+            _ => None,
+        },
+    }
+}
+
+/// Whether an operation takes in all of this field or member, or of the whole key.
+fn covers(op: &Op, field: Option<&Blob>) -> bool {
+    parts(op).is_none_or(|parts| field.is_some_and(|field| parts.contains(field)))
+}
 
 #[derive(Debug)]
 pub struct Version {
@@ -20,15 +53,13 @@ pub struct Version {
 impl Version {
     /// Whether a step on `field`, or on the whole key, depends on this version.
     fn touches(&self, field: Option<&Blob>) -> bool {
-        let overlaps = |op: &Op| op.field().is_none() || field.is_none() || op.field() == field;
-        self.writes.iter().any(overlaps)
+        self.writes.iter().any(|op| field.is_none() || covers(op, field))
     }
 
     /// Whether it conflicts with everything else that touches `field`. Adds do not, and neither
-    /// do writes to different fields, so those may take their timestamps in any order.
+    /// do appends or writes to different fields or members, so those may take their timestamps in any order.
     fn excludes(&self, field: Option<&Blob>) -> bool {
-        let covers = |op: &Op| op.field().is_none() || op.field() == field;
-        self.writes.iter().any(|op| covers(op) && !matches!(op, Op::Add { .. }))
+        self.writes.iter().any(|op| covers(op, field) && !matches!(op, Op::Add { .. }))
     }
 }
 

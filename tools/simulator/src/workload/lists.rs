@@ -24,6 +24,7 @@ impl Workload {
             5 | 6 => ListStep::Insert { side, pivot: self.element(), element: self.element() },
             7 | 8 => ListStep::Remove(self.search()),
             9 => ListStep::Trim(self.rng.between(-2, 4), self.index()),
+            10 => ListStep::Append(self.element()),
             _ => {
                 let elements = (0..count).map(|_| self.element()).collect();
                 ListStep::Push { side, elements, creates: self.rng.chance(0.8) }
@@ -59,7 +60,7 @@ impl Workload {
         self.rng.between(-reach, reach)
     }
 
-    fn element(&mut self) -> Blob {
+    pub(super) fn element(&mut self) -> Blob {
         if self.rng.chance(0.7) { self.member() } else { self.fresh_value() }
     }
 }

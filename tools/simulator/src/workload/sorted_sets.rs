@@ -18,6 +18,8 @@ use crate::steps::{answered, step};
 /// Every member of a key that is named like this has the score 0, so that names can cut it.
 const BY_NAME: &str = "lexicon";
 const BY_SCORE: &str = "ladder";
+/// A plain set, which only sales change.
+const GUILD: &str = "guild";
 
 /// The reads that show all of such a key: its order, and each member's own row.
 pub(super) fn audit(key: &Blob) -> Vec<Step> {
@@ -36,6 +38,9 @@ impl Workload {
     pub(super) fn use_sorted_sets(&mut self) -> Request {
         coverage::reached("feature: sorted sets");
         let (is_read, mut key) = (self.rng.chance(self.read_share), self.sorted_set());
+        if !is_read && self.rng.chance(self.sale_share) {
+            return self.sale();
+        }
         let mut steps = Vec::new();
         for _ in 0..self.rng.pick(&[1, 1, 2, 5]) {
             if self.rng.chance(0.3) {
@@ -56,10 +61,47 @@ impl Workload {
         if is_read {
             let other = self.rng.chance(0.5).then(|| self.owned("wallet"));
             steps.extend(other.map(|key| self.look_at(&key)));
+            if self.rng.chance(self.sale_share / 3.0) {
+                let (guild, member) = (self.key(GUILD, 2), self.ranked_member());
+                let look = self.rng.pick(&[ReadOp::IsMember(member), ReadOp::Cardinality]);
+                steps.push(answered(&guild, Op::ReadOp(look)));
+            }
             return Request::Read(steps.into());
         }
         if self.rng.chance(0.5) {
             steps.extend(self.draw_steps());
+        }
+        let request = self.write(steps);
+        self.perhaps_as_batch(request)
+    }
+
+    /// A transaction whose steps on collections all name their members, so that many can share those.
+    fn sale(&mut self) -> Request {
+        coverage::reached("feature: sales that share collections");
+        let mut steps = if self.rng.chance(0.6) { self.draw_steps() } else { Vec::new() };
+        for _ in 0..self.rng.pick(&[1, 2, 3, 5]) {
+            let key = if self.rng.chance(0.2) { self.key(GUILD, 2) } else { self.sorted_set() };
+            // A few members come and go, so that small collections are always close to being emptied.
+            let is_few =
+                self.rng.chance(if key.starts_with(BY_SCORE.as_bytes()) { 0.2 } else { 0.9 });
+            let member = if is_few { self.rng.between(4, 7).into() } else { self.ranked_member() };
+            let (score, only) = (self.score(&key), Only::default());
+            let op = match self.rng.below(10) {
+                _ if key.starts_with(QUEUE.as_bytes()) => {
+                    List::op(&ListStep::Append(self.element()))
+                }
+                0..5 if key.starts_with(GUILD.as_bytes()) => whole(WriteOp::Remove(member)),
+                _ if key.starts_with(GUILD.as_bytes()) => whole(WriteOp::Insert(member)),
+                0 => SortedSet::op(&SortedSetStep::Guard(member, ScoreTest::AtMost(score))),
+                1 => SortedSet::op(&SortedSetStep::Score(member)),
+                2..5 => SortedSet::op(&SortedSetStep::Remove(vec![member])),
+                5..7 => SortedSet::op(&SortedSetStep::Increment { member, amount: score, only }),
+                _ => {
+                    let members = vec![(score, member)];
+                    SortedSet::op(&SortedSetStep::Add { members, only, counts_changes: true })
+                }
+            };
+            steps.push(Step { answered: self.rng.chance(0.5), ..step(&key, op) });
         }
         let request = self.write(steps);
         self.perhaps_as_batch(request)

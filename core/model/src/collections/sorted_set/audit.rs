@@ -2,12 +2,14 @@
 //!
 //! Each fact is stored twice: an entry in a leaf and in its member's row, and a node's size in the node and in
 //! its parent. A hash of each is added for one and taken away for the other, so a sound set's sum is zero.
+//! A note in the tail stands for the changes that it will make to the leaves.
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Header,
     node::{self, Branch, NodeRow},
+    notes::Note,
 };
 use crate::{Blob, codec, collections::FieldKey};
 
@@ -28,8 +30,16 @@ impl Audit {
     pub fn add(&mut self, row: &FieldKey, value: &[u8]) {
         let bounds = std::mem::take(&mut self.bounds);
         if row.place >= node::FIRST_MEMBER_PLACE.into() {
-            self.members += 1;
+            self.members = self.members.wrapping_add(1);
             self.sum = self.sum.wrapping_add(xxh3_64(&[value, &row.name].concat()));
+            return;
+        }
+        if row.place == node::TAIL_PLACE.into() {
+            for (entry, joins) in Note::parse(value).iter().flat_map(Note::edits) {
+                let sign = if joins { u64::MAX } else { 1 };
+                self.members = self.members.wrapping_add(sign);
+                self.sum = self.sum.wrapping_add(xxh3_64(&entry).wrapping_mul(sign));
+            }
             return;
         }
         let Ok((number, kind)) = codec::decode::<(u64, u8)>(&row.name) else {

@@ -6,6 +6,7 @@
 //! 1 + number % 2^30    number 0   a leaf: its entries in order, each after its length
 //! 1 + number % 2^30    number 1   a branch: each child's lower bound, after its length, and number
 //! 1 + number % 2^30    number 2   how many entries lie beneath each child of that branch
+//! 2^30 + 1             a position a note in the tail: a member's old score, its new score and its name
 //! 2^31 | hash          member     the member's score
 //! ```
 //!
@@ -22,6 +23,7 @@ use crate::{
 /// Members lie at this place and above, in the order of a hash, so that a number can be a scan's cursor.
 pub const FIRST_MEMBER_PLACE: u32 = 1 << 31;
 const NODE_PLACES: u64 = 1 << 30;
+pub const TAIL_PLACE: u32 = NODE_PLACES as u32 + 1;
 
 /// Which of a node's rows is meant.
 #[derive(Clone, Copy)]

@@ -1,8 +1,8 @@
-//! The steps that change a sorted set. Each changes the members' rows and the tree together.
+//! The steps that change a sorted set. Each changes the members' rows, and the tree or its tail.
 
 use std::ops::Range;
 
-use super::{End, Only, Score, node, tree::Tree};
+use super::{End, Only, Score, node, notes::Note, tree::Tree};
 use crate::{
     Blob,
     collections::{MAX_REMOVED, ordered, try_each},
@@ -21,7 +21,7 @@ impl Tree<'_> {
         let placed = |(operand, member)| (node::member_row(member), operand);
         let mut members: Vec<_> = members.into_iter().map(placed).collect();
         members.sort_by(|(a, _), (b, _)| a.cmp(b));
-        let mut edits = Vec::new();
+        let mut changes = Vec::new();
         try_each(members.chunk_by(|(a, _), (b, _)| a == b), |same| {
             let row = &same[0].0;
             let old = self.score(row)?;
@@ -35,12 +35,11 @@ impl Tree<'_> {
             })?;
             if new != old {
                 self.rows.set(row.clone(), new.map(|score| Blob::new(&score.to_bytes())))?;
-                edits.extend(old.map(|score| (node::entry(score, &row.name), false)));
-                edits.extend(new.map(|score| (node::entry(score, &row.name), true)));
+                changes.push(Note { old, new, member: row.name.clone() });
             }
             Ok(())
         })?;
-        self.edit(edits)
+        self.take_changes(changes)
     }
 
     pub fn add(

@@ -11,7 +11,7 @@ mod edits;
 use smallvec::SmallVec;
 use tallyport_model::{
     SlotRange, Threshold,
-    collections::Access,
+    collections::{Access, CollectionKind, tail::Turn},
     cpu_cost::CpuCost,
     step::{
         Op, OpRef, OutputRef, Outputs, Reason, SMALL_WRITE_BYTES, StepError, StepRef, Steps,
@@ -25,10 +25,10 @@ use crate::{
     Engine,
     history::{Effects, Writes},
     ids::KeyId,
-    locks::{LockRequest, add_requests},
+    locks::{LockRequest, LockTable, Members, add_requests},
     mvcc::{
         cache::Cache,
-        key::{Key, edits::Edit},
+        key::{Key, Part, edits::Edit},
         overlay::Overlay,
     },
 };
@@ -42,6 +42,12 @@ const UNUSUAL: Traits = Traits::KEYSPACE.with(Traits::SCRIPT).with(Traits::RESER
 /// The buffers keep room for so many keys.
 const SPARE_KEYS: usize = 32;
 
+/// A step is run again so many times with the rows that it lacked, if the engine has those at hand.
+const MAX_LOADS: usize = 8;
+
+/// Tells how a request's commit stands to the others on a key.
+pub type Turns<'a> = &'a dyn Fn((KeyId, &Key)) -> Turn;
+
 #[derive(Default)]
 pub struct Draft {
     /// In the order in which the steps first name them.
@@ -51,6 +57,8 @@ pub struct Draft {
     overlays: Vec<Overlay>,
     /// For each step that runs on an overlay, its key's place in `keys`.
     places: Vec<u8>,
+    /// For each key that has an overlay, what the steps need of it if it is a collection.
+    members: Vec<Members>,
     pub outputs: Outputs,
     /// The first step that has failed. Later ones are not run.
     pub fault: Option<StepError>,
@@ -92,6 +100,7 @@ impl Draft {
         &mut self,
         steps: StepsRef,
         range: SlotRange,
+        turns: Turns,
         cache: &mut Cache,
         engine: &mut Engine,
     ) -> Option<()> {
@@ -102,13 +111,28 @@ impl Draft {
                 _ => {
                     let id = cache.find_loaded(step.key(), range, engine)?;
                     let known = self.keys.iter().position(|&other| other == id);
-                    known.unwrap_or_else(|| self.add_key(id, cache))
+                    known.unwrap_or_else(|| {
+                        self.members.push(Members::default());
+                        self.add_key(id, turns, cache)
+                    })
                 }
             };
             last = Some((step.key(), place));
             self.places.push(place as u8);
+            let key = &cache[self.keys[place]];
+            if key.meta.kind != CollectionKind::HASH {
+                self.members[place].include(&step.to_step().op, key);
+            }
+        }
+        // Only steps that share a key are blind to the turn that they take.
+        for (overlay, _) in
+            self.overlays.iter_mut().zip(&self.members).filter(|it| !it.1.may_share())
+        {
+            overlay.turn = Turn::Last;
+        }
+        for (number, step) in steps.iter().enumerate() {
             if self.fault.is_none() {
-                self.run(step, place, false, cache, engine)?;
+                self.run(step, self.places[number].into(), false, cache, engine)?;
             }
         }
         self.finish(cache)
@@ -119,10 +143,11 @@ impl Draft {
     pub fn replay(
         &mut self,
         flat: &FlatSteps,
+        turns: Turns,
         cache: &mut Cache,
         engine: &mut Engine,
     ) -> Option<()> {
-        flat.keys.iter().for_each(|&id| _ = self.add_key(id, cache));
+        flat.keys.iter().for_each(|&id| _ = self.add_key(id, turns, cache));
         for (step, &place) in flat.steps.iter().zip(&flat.places) {
             if step.writes() {
                 self.run(step, place.into(), true, cache, engine)?;
@@ -145,6 +170,13 @@ impl Draft {
             .zip(&self.places)
             .for_each(|(step, &at)| placed.push((at.into(), (step, step.op()))));
         add_requests(&mut placed, (&self.keys, None), is_indivisible, &mut self.requests);
+    }
+
+    /// Narrows those locks to the [members](Members) of collections, unless rows must be loaded to tell.
+    #[inline(never)]
+    pub fn narrow_locks(&mut self, cache: &Cache, locks: &LockTable) -> Option<()> {
+        let mut all = self.members.drain(..).zip(&self.keys);
+        all.try_for_each(|(it, &id)| it.narrow((id, &cache[id]), locks, &mut self.requests).ok())
     }
 
     /// What the steps do, under these locks or else under the draft's own.
@@ -192,6 +224,7 @@ impl Draft {
     #[inline(never)]
     fn clear_overlays(&mut self) {
         self.overlays.clear();
+        self.members.clear();
         self.places.clear();
         self.spent = None;
     }
@@ -202,9 +235,11 @@ impl Draft {
     }
 
     #[inline(never)]
-    fn add_key(&mut self, id: KeyId, cache: &Cache) -> usize {
-        self.note_key(id, &cache[id]);
-        self.overlays.push(Overlay { huge: cache.is_huge(id), ..Overlay::of(&cache[id]) });
+    fn add_key(&mut self, id: KeyId, turns: Turns, cache: &Cache) -> usize {
+        let key = &cache[id];
+        self.note_key(id, key);
+        let (huge, turn) = (cache.is_huge(id), turns((id, key)));
+        self.overlays.push(Overlay { huge, turn, ..Overlay::of(key) });
         self.keys.len() - 1
     }
 
@@ -274,16 +309,33 @@ impl Draft {
         engine: &mut Engine,
     ) -> Option<()> {
         let (id, owned) = (self.keys[place], step.to_step());
-        self.provide(Need::of(&owned.op), id, cache, engine)?;
-        // Any other may go through much of a large collection, and would then have to run again.
-        if let Op::Collection(op) = &owned.op
-            && !matches!(op.access(), Access::Write | Access::Guard)
-        {
-            self.provide(Need::AllFields, id, cache, engine)?;
-        }
+        let need = match &owned.op {
+            Op::Collection(op)
+                if matches!(op.access(), Access::Write | Access::Guard)
+                    || owned.op.footprint().is_some() =>
+            {
+                let has_some = cache[id].fields.is_partial();
+                if has_some { Need::Nothing } else { Need::of(&owned.op) }
+            }
+            // Any other may go through much of a large collection, and would then have to run again.
+            Op::Collection(_) => Need::AllFields,
+            op => Need::of(op),
+        };
+        self.provide(need, id, cache, engine)?;
         let spent = self.spent.get_or_insert_with(|| Box::new(Spent::new(is_replay)));
-        let output = spent.run(&mut self.overlays[place], &cache[id], &owned, &cache.cost);
-        (spent.rows.missing.is_empty() && spent.rows.deduced.is_empty()).then_some(())?;
+        let (overlay, mut loads) = (&mut self.overlays[place], 0);
+        let output = loop {
+            let output = spent.run(overlay, &cache[id], &owned, &cache.cost);
+            if spent.rows.missing.is_empty() {
+                break output;
+            }
+            for part in spent.rows.missing.drain(..) {
+                loads += 1;
+                (loads <= MAX_LOADS && matches!(part, Part::Field(_))).then_some(())?;
+                cache.load_at_once(id, &part, engine)?;
+            }
+        };
+        spent.rows.deduced.is_empty().then_some(())?;
         let output = output.as_ref().map(|output| output.view()).map_err(|&reason| reason);
         let Draft { outputs, fault, bytes, .. } = self;
         note(step, output, is_replay, (outputs, fault, bytes))

@@ -69,6 +69,10 @@ impl Plan {
         let memo = self.extras.as_ref()?.memo.borrow_mut().take_if(|it| it.number == number)?;
         let is_newest =
             overlay.fields.is_empty() && overlay.value == key.value && overlay.meta == key.meta;
+        // mutant: memo_heeds_turn
+        if overlay.turn != memo.overlay.turn {
+            return None;
+        }
         if !is_newest || memo.state != state_of(key) || spent.rows.rows > 0 {
             return None;
         }

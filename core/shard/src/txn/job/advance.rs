@@ -208,7 +208,7 @@ impl Leader {
     #[inline]
     fn evaluate(
         &mut self,
-        job: Box<Job>,
+        mut job: Box<Job>,
         Loaded { swept, is_sizeable }: Loaded,
         clock: &mut Clock,
     ) {
@@ -226,6 +226,9 @@ impl Leader {
                 coverage::reached("an attempt falls between keys that expire together");
                 return self.refuse(job, Refusal::Busy, clock);
             }
+        }
+        if !job.holds() {
+            job.plan.set_turns(&self.cache, |key| self.intents.turn(key, None, &self.locks));
         }
         let (evaluation, now) = (job.plan.evaluate(&self.cache), clock.now());
         let allowance = &mut self.full_disk_allowance;

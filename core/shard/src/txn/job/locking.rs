@@ -36,6 +36,7 @@ impl Job {
         let mut requests = self
             .plan
             .lock_requests(|key, removes| is_indivisible(key, removes, ctx.cache, ctx.locks));
+        self.plan.narrow_locks(&mut requests, ctx.cache, ctx.locks);
         if self.may_be_delegate() {
             delegation::prefer_delegation(&mut requests, ctx.locks, ctx.cache);
         }

@@ -53,7 +53,7 @@ impl Shard {
             self.made_edits += 1;
         } else {
             draft.clear();
-            draft.evaluate(steps, all, cache, engine).unwrap();
+            draft.evaluate(steps, all, &|_| Default::default(), cache, engine).unwrap();
             draft.choose_locks(steps, |_, _| false);
         }
         let mut locks = draft.requests.clone();

@@ -1,0 +1,141 @@
+//! Locking the members of a set or a sorted set as the fields of a hash are, and sharing a list among appends.
+//!
+//! Steps first ask for such a key whole. That request is narrowed to their [footprints](Footprint) if the key
+//! is sure to remain a collection of their kind, however the transactions that share it end. So whoever creates
+//! a collection, or might take its last member, still locks it whole, and its kind and its lifetime need no lock.
+//!
+//! An inherited intent is locked before its keys are loaded, and so is never narrowed.
+
+use std::ops::{AddAssign, SubAssign};
+
+use smallvec::SmallVec;
+use tallyport_model::{
+    Blob, Threshold,
+    collections::{CollectionKind, Footprint},
+    coverage,
+    step::{Op, Reason, ScriptOp},
+};
+
+use super::{LockId, LockRequest, LockTable, MAX_FIELD_LOCKS, Mode};
+use crate::{eval::ordered, ids::KeyId, mvcc::key::Key};
+
+/// Any commit or read may have to merge a collection's tail. That holds what was open at one moment, so the
+/// [weight](Claim::weight) of the open writes has this bound.
+const MAX_WEIGHT: Threshold = Threshold::new(2048, 12);
+/// A write weighs one more for each time that it has this many bytes, its key's name included.
+const BYTES_PER_WEIGHT: usize = 512;
+/// A longer element is appended under a lock on the whole list.
+const MAX_ELEMENT_BYTES: usize = 4 << 10;
+
+/// What some transactions that share a collection may do to it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Claim {
+    /// About how many rows of the tail they may add.
+    weight: u16,
+    removals: u16,
+}
+
+impl AddAssign for Claim {
+    fn add_assign(&mut self, other: Claim) {
+        (self.weight, self.removals) = (self.weight + other.weight, self.removals + other.removals);
+    }
+}
+
+impl SubAssign for Claim {
+    fn sub_assign(&mut self, other: Claim) {
+        (self.weight, self.removals) = (self.weight - other.weight, self.removals - other.removals);
+    }
+}
+
+/// What one request's steps on one key need of it.
+#[derive(Default)]
+pub struct Members {
+    /// Each with whether it is written.
+    names: SmallVec<[(Blob, bool); 2]>,
+    claim: Claim,
+    changes: usize,
+    needs_whole: bool,
+    has_footprint: bool,
+}
+
+impl Members {
+    /// Takes in the next step on the key.
+    pub fn include(&mut self, op: &Op, key: &Key) {
+        let is_neutral = |op: &ScriptOp| {
+            matches!(op, ScriptOp::Returned { field: None, .. } | ScriptOp::Reply(_))
+        };
+        if !self.needs_whole && !matches!(op, Op::Script(op) if is_neutral(op)) {
+            self.needs_whole = self.include_footprint(op, key).is_none();
+        }
+    }
+
+    fn include_footprint(&mut self, op: &Op, key: &Key) -> Option<()> {
+        // A key that is missing, or is a string, has the kind of a hash.
+        (key.meta.kind != CollectionKind::HASH).then_some(())?;
+        let Footprint { kind, members, removes } = op.footprint()?;
+        let (writes, rows) = (op.writes(), members.len().max(1));
+        let bytes = if let Op::Collection(op) = op { op.size() } else { 0 };
+        self.changes += rows;
+        let is_small = self.changes <= MAX_FIELD_LOCKS.get() && bytes <= rows * MAX_ELEMENT_BYTES;
+        (kind == key.meta.kind && is_small).then_some(())?;
+        if writes {
+            let weight = (rows + (bytes + rows * key.name.len()) / BYTES_PER_WEIGHT) as u16;
+            self.claim += Claim { weight, removals: if removes { rows as u16 } else { 0 } };
+        }
+        self.has_footprint = true;
+        self.names.extend(members.into_iter().map(|name| (name, writes)));
+        Some(())
+    }
+
+    /// Whether the steps so far could share the key.
+    pub fn may_share(&self) -> bool {
+        self.has_footprint && !self.needs_whole
+    }
+
+    /// Replaces the request for the whole key, if that is safe beside those who hold it now. It fails if it
+    /// cannot tell without rows that are not in memory.
+    pub fn narrow(
+        mut self,
+        (id, key): (KeyId, &Key),
+        locks: &LockTable,
+        requests: &mut Vec<LockRequest>,
+    ) -> Result<(), Reason> {
+        let writes = self.claim.weight > 0;
+        if !self.may_share() || writes && !self.has_room(locks.claims_on(id), key)? {
+            return Ok(());
+        }
+        coverage::reached("a collection is locked by its members");
+        let place = requests.iter().position(|it| it.lock.key == id).expect("every key is locked");
+        let intention = LockRequest::new(LockId::whole(id), Mode::on_hash(writes));
+        requests[place] = LockRequest { claim: self.claim, ..intention };
+        self.names.sort_unstable();
+        // A write of a member sorts after its reads.
+        let locks = self.names.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last);
+        // mutant: members_are_locked
+        for ((name, writes), place) in locks.zip(place + 1..) {
+            let lock = LockId { key: id, field: Some(name.clone()) };
+            requests.insert(place, LockRequest::new(lock, Mode::unshared(*writes)));
+        }
+        Ok(())
+    }
+
+    fn has_room(&self, mut claims: Claim, key: &Key) -> Result<bool, Reason> {
+        claims += self.claim;
+        if usize::from(claims.weight) > MAX_WEIGHT.get() {
+            coverage::reached("a collection has too many open writes to be shared");
+            return Ok(false);
+        }
+        let removals = if self.claim.removals > 0 { claims.removals.into() } else { 0 };
+        // mutant: shared_collection_keeps_a_member
+        Ok(ordered::spare_members(key, removals > 0)?.is_some_and(|spare| spare >= removals))
+    }
+}
+
+impl LockTable {
+    /// What the holders of a key may do to it.
+    fn claims_on(&self, key: KeyId) -> Claim {
+        let mut claims = self.get(&LockId::whole(key)).map_or(Claim::default(), |it| it.claims);
+        self.light.on(key).for_each(|hold| claims += hold.request.claim);
+        claims
+    }
+}
