@@ -94,6 +94,8 @@ pub struct Tuning {
     pub large_bytes_limit: usize,
     /// How many MiB the pages that are being fetched for backups may take.
     pub backup_pages_mib: usize,
+    /// How many bytes of the feed it may fetch ahead of its consumers.
+    pub feed_bytes: usize,
     /// How many requests may be in flight to one shard at first. A hot key starts at half.
     pub initial_window: usize,
     /// The most that may ever be in flight to one shard.
@@ -137,6 +139,7 @@ impl Default for Tuning {
             large: 128 << 10,
             large_bytes_limit: 2 << 20,
             backup_pages_mib: 16,
+            feed_bytes: 32 << 20,
             initial_window: 16,
             max_window: 4096,
             overload_timeout: ms(30),

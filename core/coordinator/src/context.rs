@@ -18,6 +18,7 @@ use crate::{
     guard_check::CheckBudget,
     hot_keys::HotKeys,
     limits::{COMMITS_PER_REPLY, MAX_SPARE_OUTPUT_BYTES},
+    mergers::Mergers,
     parts::Part,
     recent_attempts::RecentAttempts,
     request_ids::RequestIds,
@@ -36,6 +37,7 @@ pub struct TaskContext {
     /// could time out behind the loads of those that have timed out before.
     pub are_backup_pages_late: bool,
     pub download: Download,
+    pub mergers: Mergers,
     /// The pins that clients hold, and when each is next renewed. The shards cap their number.
     pub pins: BTreeMap<PinId, Instant>,
     pub ids: RequestIds,
@@ -63,6 +65,7 @@ impl TaskContext {
             counters: Counters::default(),
             are_backup_pages_late: false,
             download: Download::default(),
+            mergers: Mergers::default(),
             pins: BTreeMap::new(),
             ids: RequestIds::new(incarnation),
             is_revoked: false,

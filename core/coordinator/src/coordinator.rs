@@ -197,6 +197,7 @@ impl Coordinator {
         }
         self.context.renew_pins(now);
         self.context.download.expire(now);
+        self.context.mergers.expire(now);
         let TaskContext { routes, recent_attempts, tuning, outgoing, .. } = &mut self.context;
         self.next_sweep = now + tuning.sweep_interval;
         routes.sweep(now, tuning, outgoing);
@@ -271,7 +272,8 @@ impl Coordinator {
         let busy =
             self.in_flight() > 0 || !self.context.routes.is_idle() || !self.is_admission_idle();
         let dues = self.context.pins.values().copied().chain(self.context.download.deadline());
-        busy.then_some(self.next_sweep).or_else(|| Some(dues.min()?.max(self.next_sweep)))
+        let first = || dues.chain(self.context.mergers.deadline()).min();
+        busy.then_some(self.next_sweep).or_else(|| Some(first()?.max(self.next_sweep)))
     }
 
     /// Where to send one shard's message to another. Nowhere, while that one is sought in vain.

@@ -110,6 +110,10 @@ impl Fetch {
         (self.round, self.round_bytes) = ((now, self.unfinished.len()), 0);
     }
 
+    pub fn round_time(&self, now: Instant) -> Duration {
+        now - self.round.0
+    }
+
     /// Whether it is asking for further pieces.
     pub fn is_under_way(&self) -> bool {
         !self.unfinished.is_empty()
@@ -126,6 +130,11 @@ impl Download {
         self.halvings.take_if(|(_, until)| *until <= now);
     }
 
+    /// Whether a page has lately missed its deadline.
+    pub fn is_slow(&self) -> bool {
+        self.halvings.is_some() || self.slow.as_ref().is_some_and(|it| !it.results.is_empty())
+    }
+
     pub fn halvings(&self) -> u32 {
         self.halvings.map_or(0, |(count, _)| count)
     }
@@ -137,12 +146,10 @@ impl Download {
         }
     }
 
-    /// A page of the feed has come that was about as large as it might be.
-    pub fn note_full_page(&mut self, fetch: &Fetch, now: Instant) {
-        if now - fetch.round.0 < ROUND_TIME / 2 {
-            self.halvings =
-                self.halvings.filter(|it| it.0 > 1).map(|(count, until)| (count - 1, until));
-        }
+    /// A page of the feed has come promptly, and was about as large as it might be.
+    pub fn note_prompt_page(&mut self) {
+        self.halvings =
+            self.halvings.filter(|it| it.0 > 1).map(|(count, until)| (count - 1, until));
     }
 
     /// A request that had asked for a large page ends without it. If pieces get nowhere either, they

@@ -14,6 +14,7 @@
 //! | `admission` | the one queue, and the gates that let requests out of it |
 //! | `deadline` | how long a request may wait, here and in the shards |
 //! | `routes` | the cache of each shard's leader, and the pings that keep it current |
+//! | `mergers` | the records of the feed that have come ahead of their consumers |
 //! | `download` | fetching large pages of history in pieces |
 //! | `recent_attempts` | how attempts have ended, for a participant whose anchor is lost |
 //! | `hot_keys`, `key_hints` | the contended keys, which decide the anchor and the order of locks |
@@ -36,6 +37,7 @@ mod hot_keys;
 mod key_hints;
 mod latency;
 mod limits;
+mod mergers;
 mod parts;
 mod progress;
 mod recent_attempts;

@@ -2,12 +2,13 @@
 //!
 //! Every shard keeps a [`ChangeRecord`] of its own part of each transaction. A coordinator reads
 //! those records from all shards, up to the lowest of their *resolved timestamps*, and [merges](merge)
-//! them into whole [`Transaction`]s. Nobody remembers a consumer: its [`Cursor`] is all of its state.
+//! them into whole [`Transaction`]s. A consumer's [`Cursor`] is all of its state.
 
 mod cursor;
 mod epochs;
 mod messages;
 mod pieces;
+mod run;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,7 @@ pub use self::{
     epochs::{Epoch, Fingerprints, Seals},
     messages::*,
     pieces::{Piece, PieceRequest},
+    run::{MAX_RUN_BYTES, Run, text_bytes_at},
 };
 use crate::{
     Blob, Slot,

@@ -6,12 +6,14 @@
 
 pub mod names;
 pub mod packed;
+mod share;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::share::Share;
 use crate::{
     Blob,
     codec::{self, Malformed},
@@ -165,6 +167,8 @@ pub enum Query {
     Fields(Blob),
     /// One page of the rows that have a prefix.
     Range(Box<Range>),
+    /// The same, of the pages of history that belong to one share of the feed.
+    Share(Box<Share>),
 }
 
 impl Query {
@@ -178,6 +182,7 @@ impl Query {
                 return packed::answer_from(stem, &Query::Prefix(stem.clone()).answer(rows));
             }
             Query::Range(range) => (&range.prefix, &range.from),
+            Query::Share(share) => return share.answer(rows),
         };
         let within = rows.range::<Blob, _>(from..).take_while(|(name, _)| name.starts_with(prefix));
         let Query::Range(range) = self else { return within.map(row).collect() };

@@ -36,13 +36,13 @@ fn transaction(second: u64) -> Transaction {
 /// A page covers a second at most.
 fn page(start: Start, now: Instant) -> Answer {
     let from = match start {
-        Start::After(cursor) => cursor.after.at.0,
+        Start::Onward(cursor) | Start::After(cursor) => cursor.after.at.0,
         Start::Now => now.0,
         _ => 0,
     };
     let to = now.0.min(from + SECOND);
     let transactions = (from / SECOND + 1..=to / SECOND).map(transaction).collect();
-    let (next, head, pasts) = (cursor(to), cursor(now.0).after, Default::default());
+    let (next, head, pasts) = (cursor(to), Some(cursor(now.0).after), Default::default());
     Answer::History(Box::new(HistoryAnswer::Changes(FeedPage { transactions, next, head, pasts })))
 }
 

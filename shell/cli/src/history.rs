@@ -5,8 +5,9 @@ use std::{
     ffi::OsString,
     io::{self, BufWriter, Write},
     os::unix::ffi::OsStrExt,
-    thread::sleep,
-    time::Duration,
+    sync::mpsc::{SyncSender, sync_channel},
+    thread::{self, JoinHandle, sleep},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -21,8 +22,11 @@ use crate::{
     values,
 };
 
-/// How long a consumer that has caught up waits before it asks again.
+/// The least and the most time from one look for the head to the next, for a consumer that has caught up.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// Between those bounds, it is as long as so many looks take.
+const LOOKS_PER_PAUSE: u32 = 10;
 /// How many transactions of a key's history one request asks for.
 const KEY_PAGE: usize = 100;
 
@@ -171,38 +175,79 @@ pub fn changes(args: ChangesArgs) -> Result<()> {
 fn print_changes(
     ChangesArgs { since, after, follow, part, patterns, host }: ChangesArgs,
 ) -> Result<()> {
-    let (mut client, mut output) = (host.follow()?.client(), io::stdout().lock());
+    // A node merges the feed for its own consumers, so the parts begin at different ones.
+    let members = host.follow()?;
+    let mut client = members.client_at(host.nth(part.map_or(0, |(index, _)| index.into())));
     let mut start = after.map(|it| ("AFTER", it)).or(since.map(|it| ("SINCE", it)));
-    let (mut end, mut has_begun) = (None, false);
+    let (mut end, mut has_begun, mut pause) = (None, false, POLL_INTERVAL);
+    let output = Output::new();
     loop {
         let mut command = redis::cmd("CHANGES");
         command.arg(&start).arg(part.map(|(index, count)| ("PART", index, count)));
         command.arg(Vec::from_iter(patterns.iter().map(|it| ("MATCH", it.as_bytes()))));
-        let (next, lines, head): (String, Vec<String>, String) = match client.insist(&command) {
-            // A follower that has begun waits out any outage, since it would only resume here.
-            Err(error @ (Error::Unreachable { .. } | Error::Unsettled { .. }))
-                if follow && has_begun =>
-            {
-                eprintln!("... the feed is not available ({error}); still trying");
-                continue;
-            }
-            reply => reply.map_err(add_advice)?,
-        };
-        // Each write ends with a line, so a consumer that is killed seldom leaves half of one.
-        output.write_all(lines.iter().flat_map(|it| [it, "\n"]).collect::<String>().as_bytes())?;
-        output.flush()?;
+        command.arg(end.as_ref().map(|_| "NOHEAD"));
+        let asked_at = Instant::now();
+        let (next, lines, head): (String, Vec<String>, Option<String>) =
+            match client.insist(&command) {
+                // A follower that has begun waits out any outage, since it would only resume here.
+                Err(error @ (Error::Unreachable { .. } | Error::Unsettled { .. }))
+                    if follow && has_begun =>
+                {
+                    eprintln!("... the feed is not available ({error}); still trying");
+                    continue;
+                }
+                Err(error) => return output.finish().and(Err(add_advice(error))),
+                Ok(reply) => reply,
+            };
+        if !output.write(lines) {
+            return output.finish();
+        }
+        if head.is_some() {
+            // To find the head, the node asks every shard. The more there are, the less often that is done.
+            pause = (asked_at.elapsed() * LOOKS_PER_PAUSE).clamp(POLL_INTERVAL, LONGEST_PAUSE);
+            end = head.map(|head| (head, asked_at));
+        }
 
         // Cursors sort by position. Under load the feed never reaches the head of the same reply.
-        if next >= *end.get_or_insert(head) {
+        if let Some((_, looked_at)) = end.take_if(|(head, _)| next >= *head) {
             if !follow {
-                return Ok(());
+                return output.finish();
             }
-            sleep(POLL_INTERVAL);
-            end = None;
+            sleep(pause.saturating_sub(looked_at.elapsed()));
         } else if start.as_ref().is_some_and(|(_, cursor)| *cursor == next) {
             sleep(POLL_INTERVAL);
         }
         (start, has_begun) = (Some(("AFTER", next)), true);
+    }
+}
+
+/// Writes one page to standard output while the next is fetched.
+struct Output(SyncSender<Vec<String>>, JoinHandle<io::Result<()>>);
+
+impl Output {
+    fn new() -> Output {
+        let (sender, pages) = sync_channel::<Vec<String>>(0);
+        let write = move || {
+            let mut output = io::stdout().lock();
+            for lines in pages {
+                // Each write ends with a line, so a consumer that is killed seldom leaves half of one.
+                let text = lines.iter().flat_map(|it| [it, "\n"]).collect::<String>();
+                output.write_all(text.as_bytes())?;
+                output.flush()?;
+            }
+            Ok(())
+        };
+        Output(sender, thread::spawn(write))
+    }
+
+    /// Returns whether it can go on.
+    fn write(&self, lines: Vec<String>) -> bool {
+        self.0.send(lines).is_ok()
+    }
+
+    fn finish(self) -> Result<()> {
+        drop(self.0);
+        Ok(self.1.join().expect("it does not panic")?)
     }
 }
 

@@ -41,6 +41,11 @@ pub struct Hosts {
 }
 
 impl Hosts {
+    /// One of the addresses that were given, counted round and round.
+    pub fn nth(&self, index: usize) -> &str {
+        &self.host[index % self.host.len()]
+    }
+
     pub fn follow(&self) -> Result<Members> {
         let credentials = self.credentials.load()?;
         let members = Members::follow(self.host.clone(), credentials.clone());

@@ -418,6 +418,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
     let mut tuning = node::Tuning::default();
     tuning.coordinator.max_reply_bytes = Shares::of(config.memory).largest_reply();
     tuning.coordinator.backup_pages_mib = Shares::of(config.memory).backup_pages() >> 20;
+    tuning.coordinator.feed_bytes = Shares::of(config.memory).feed_ahead();
     tuning.shard.evaluator = Some(tallyport_redis::evaluate_script);
     tuning.shard.max_request_memory = Shares::of(config.memory).largest_request();
     tuning.coordinator.max_edited_bytes = Shares::of(config.memory).largest_edits();

@@ -55,7 +55,8 @@ impl Untaken {
 }
 
 pub(crate) fn serves(query: &Query) -> bool {
-    matches!(query, Query::Range(range) if range.prefix.starts_with(HISTORY_PAGES))
+    matches!(query, Query::Share(_))
+        || matches!(query, Query::Range(range) if range.prefix.starts_with(HISTORY_PAGES))
 }
 
 pub(crate) fn run(shared: &Shared, jobs: &Queue<(Requester, Job)>) {

@@ -40,10 +40,11 @@ impl Run {
                     HistoryAnswer::Changes(page) => page,
                     other => return Ok(refusal.replace(other).and(None)),
                 };
-                if page.next.after >= *head.get_or_insert(page.head) {
+                head = head.or(page.head);
+                if Some(page.next.after) >= head {
                     return Ok(None);
                 }
-                if std::mem::replace(&mut start, Start::After(page.next)) == start {
+                if std::mem::replace(&mut start, Start::Onward(page.next)) == start {
                     return Ok(Some(format!("the feed stays at {start:?}")));
                 }
             }

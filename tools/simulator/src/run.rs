@@ -50,6 +50,8 @@ pub enum Action {
     /// Many clients arrive at one machine.
     ArrivalsAt(usize),
     Request(Request),
+    /// A consumer of the feed asks for another page where it got the last, if that machine is running.
+    RequestAt(usize, Request),
     /// A client sends these to a session.
     Statements(Vec<Statement>),
     /// The client that made this call has done with its pin.
@@ -630,6 +632,13 @@ impl Run {
                     self.cluster.request(self.rng.pick(&running), request);
                 }
             }
+            Action::RequestAt(machine, request) if playing => {
+                if self.cluster.running().contains(&machine) {
+                    self.cluster.request_for(machine, 0, request, Vec::new());
+                } else {
+                    self.schedule(millis(0), Action::Request(request));
+                }
+            }
             Action::Statements(statements) => {
                 return self.connections.send(statements, &mut self.cluster, &mut self.rng);
             }
@@ -651,8 +660,11 @@ impl Run {
             Action::Damage(machine, group) => self.damage(machine, group),
             Action::Repair(repair) => self.repair(repair),
             Action::Upgrade => self.take_upgrade_step(),
-            Action::Arrivals | Action::ArrivalsAt(_) | Action::Request(_) | Action::InjectFault => {
-            }
+            Action::Arrivals
+            | Action::ArrivalsAt(_)
+            | Action::Request(_)
+            | Action::RequestAt(..)
+            | Action::InjectFault => {}
         }
         Ok(())
     }
@@ -683,7 +695,12 @@ impl Run {
                         self.workload.follow_up(&self.cluster.history.calls[call])
                 {
                     let delay = millis(self.rng.pick(&[0, 0, 5, 200]));
-                    self.schedule(delay, Action::Request(request));
+                    let stays = matches!(request, Request::History(_)) && self.rng.chance(0.85);
+                    let action = match self.cluster.history.calls[call].machine.filter(|_| stays) {
+                        Some(machine) => Action::RequestAt(machine, request),
+                        None => Action::Request(request),
+                    };
+                    self.schedule(delay, action);
                 }
             }
             Notice::Admin(ticket, answer) => drop(self.admin_answers.insert(ticket, answer)),

@@ -154,6 +154,7 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         coordinator.majority_ttl => [millis(0)];
         coordinator.max_request_bytes => [200_000];
         coordinator.large => [40];
+        coordinator.feed_bytes => [3000];
         coordinator.large_bytes_limit => [400];
 
         replication.election_ticks => [7..9, 7..14];

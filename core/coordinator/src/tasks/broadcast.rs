@@ -230,7 +230,13 @@ impl Broadcast {
         if self.shards != context.routes.shards() {
             self.follow_splits(context, now);
         }
-        if self.awaited.is_empty()
+        if matches!(&self.purpose, Purpose::History(task, ..) if task.awaits_turn()) {
+            if deadline.ends_task(false, now) {
+                return self.give_up(Answer::Overloaded);
+            } else if !has_permit {
+                return Progress::NeedsPermit(Resource::BackgroundReads, 1);
+            }
+        } else if self.awaited.is_empty()
             && let Purpose::History(_, _, fetch) = &mut self.purpose
         {
             context.download.end_round(fetch, now);
@@ -454,12 +460,10 @@ impl Broadcast {
                 return self.poll(deadline, has_permit, context, clock);
             }
             Purpose::History(task, queries, fetch) => {
-                if task.is_page_full(self.record_bytes, context.download.halvings()) {
-                    context.download.note_full_page(fetch, clock.now());
-                }
                 let responses = responses.map(|(_, response)| response);
-                let (cluster, room) = (context.routes.cluster(), context.tuning.max_reply_bytes);
-                match task.advance(queries, responses, cluster, room, clock) {
+                let took = fetch.round_time(clock.now());
+                match task.advance(queries, responses, took, context, clock) {
+                    Next::Fail => return Progress::Done(Answer::Unavailable),
                     Next::Answer(answer) => return Progress::Done(Answer::History(answer.into())),
                     Next::Ask(next) => *queries = next,
                 }

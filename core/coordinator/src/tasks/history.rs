@@ -3,27 +3,31 @@
 //! | request | rounds |
 //! |---|---|
 //! | `Configure` | Learn every clock, change the setting, and raise every clock above its start. |
-//! | `Changes` | Find the start, unless a cursor gives it. Then scan every shard, and merge. |
+//! | `Changes` | Find the start, unless a cursor gives it. Then scan the shards that its [merger](crate::mergers) needs, if any. |
 //! | `Key` | Walk the key's records. Then follow their peers to the rest of each transaction, and ask every shard for its epochs. |
 
+mod feed;
 mod lineage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use crate::download::Queries;
 use tallyport_model::{
     Clock, ClusterId, GroupId, Slot, SlotMap, Threshold, Timestamp,
     control::ControlResponse,
     coverage,
     history::{
-        self, ChangeRecord, Cursor, FeedPage, Fingerprints, HistoryAnswer, HistoryRequest,
-        HistoryStatus, KeyCursor, KeyQuery, Partition, Position, QueryResult, Selection,
-        ShardQuery, ShardReport, Start, Transaction,
+        self, ChangeRecord, Fingerprints, HistoryAnswer, HistoryRequest, HistoryStatus, KeyCursor,
+        KeyQuery, Partition, Position, QueryResult, Selection, ShardQuery, ShardReport, Start,
+        Transaction,
     },
 };
 
-/// About how many bytes of records one page of the feed has. Trades wait while a worker merges it.
-const FEED_BYTES: Threshold = Threshold::new(256 << 10, 600);
+use self::feed::Reader;
+use crate::{context::TaskContext, download::Queries, mergers::first_share};
+
 /// However many shards there are, each may return this much.
 const LEAST_SHARD_BYTES: Threshold = Threshold::new(2 << 10, 150);
 /// A page of a key's history is halved until its records on any one shard are no larger than this.
@@ -35,6 +39,8 @@ const KEY_SHARDS: usize = 4;
 pub enum Next {
     Ask(Queries),
     Answer(HistoryAnswer),
+    /// A shard has sent what cannot be read.
+    Fail,
 }
 
 pub struct HistoryTask {
@@ -54,7 +60,9 @@ enum Round {
     Configure,
     Status,
     Seek(Start, Partition),
-    Scan(Cursor, Partition, Start),
+    /// A page of the feed waits for its permit, and no shard has been asked.
+    Turn(Reader),
+    Scan(Reader),
     /// This shard walks its records of the key, after those that have held the key since.
     Walk(KeyQuery, GroupId, lineage::Walks),
     Gather(Box<Gather>),
@@ -110,29 +118,26 @@ impl HistoryTask {
     /// and the page before it ends within a timestamp.
     pub fn may_be_large(&self) -> bool {
         match self.round {
-            Round::Scan(Cursor { after, .. }, ..) => after != Position::end_of(after.at),
+            Round::Scan(Reader { cursor, .. }) => cursor.after != Position::end_of(cursor.after.at),
             Round::Gather(_) => true,
             _ => false,
         }
     }
 
-    /// If this round begins a page of the feed, makes that smaller by so many halvings.
+    /// Whether it needs its permit before it knows whom to ask.
+    pub fn awaits_turn(&self) -> bool {
+        matches!(self.round, Round::Turn(_))
+    }
+
+    /// If this round begins a page of the feed, and pages are halved so many times, makes it that small.
     pub fn size_page(&self, queries: &mut Queries, halvings: u32) {
-        for query in queries.values_mut().filter(|_| self.scans_feed() && !self.is_repeat) {
+        let share = first_share(self.slots.shard_count(), halvings) as u32;
+        let is_sized = halvings > 0 && self.scans_feed() && !self.is_repeat;
+        for query in queries.values_mut().filter(|_| is_sized) {
             if let ShardQuery::Scan { max_bytes, .. } = query {
-                *max_bytes = self.feed_share(halvings);
+                *max_bytes = share.min(*max_bytes);
             }
         }
-    }
-
-    /// Whether this round is for a page of the feed, and records of so much memory are most of one.
-    pub fn is_page_full(&self, record_bytes: usize, halvings: u32) -> bool {
-        self.scans_feed() && record_bytes >= (FEED_BYTES.get() >> halvings) / 2
-    }
-
-    fn feed_share(&self, halvings: u32) -> u32 {
-        let share = (FEED_BYTES.get() >> halvings) / usize::from(self.slots.shard_count());
-        share.max(LEAST_SHARD_BYTES.get()) as u32
     }
 
     /// The memory of the records that it has kept from earlier rounds.
@@ -151,13 +156,13 @@ impl HistoryTask {
         Some(HistoryAnswer::Key(transactions.clone(), next.clone(), cursors))
     }
 
-    /// Takes the reports of all the shards that were `asked`. A reply may take `room` bytes.
+    /// Takes the reports of all the shards that were `asked`, in a round that `took` so long.
     pub fn advance(
         &mut self,
         asked: &Queries,
         responses: impl Iterator<Item = ControlResponse>,
-        cluster: ClusterId,
-        room: usize,
+        took: Duration,
+        context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Next {
         let report = |response| match response {
@@ -170,15 +175,23 @@ impl HistoryTask {
             },
         };
         let reports: Vec<_> = responses.map(report).collect();
-        let again = self.ask_for_old_values(asked, &reports, room);
+        let again = self.ask_for_old_values(asked, &reports, context);
         self.is_repeat = again.is_some();
         if let Some(again) = again {
             return Next::Ask(again);
         }
-        let status = reports.iter().map(|it| it.status).reduce(combine).unwrap_or_default();
+        let status =
+            reports.iter().map(|it| it.status).reduce(HistoryStatus::and).unwrap_or_default();
         // The ID of the next round then raises every shard's clock to the highest.
         clock.observe(status.clock);
-        let head = reports.iter().map(|report| report.head).max().unwrap_or_default();
+        match self.round {
+            Round::Turn(reader) => return self.take_turn(reader, context, clock.now()),
+            Round::Scan(reader) => {
+                return self.end_scan(reader, (asked, reports), took, context, clock.now());
+            }
+            _ => {}
+        }
+        let cluster = context.routes.cluster();
         let pasts = Fingerprints::new(reports.iter().map(|it| &it.epochs[..]));
         let mut results = reports.into_iter().map(|report| report.result);
         match std::mem::replace(&mut self.round, Round::Status) {
@@ -192,44 +205,16 @@ impl HistoryTask {
                 Next::Answer(HistoryAnswer::Key(transactions, next, (cluster, pasts)))
             }
             _ if status.retain_seconds == 0 => Next::Answer(HistoryAnswer::Off),
-            Round::Seek(..) | Round::Scan(..) if status.is_interrupted => {
-                Next::Answer(HistoryAnswer::Interrupted)
-            }
-            Round::Seek(start, partition) => match first_cursor(start, cluster, status, results) {
-                Some(cursor) => Next::Ask(self.scan(cursor, partition, start)),
-                None => Next::Answer(HistoryAnswer::TooOld),
-            },
-            Round::Scan(cursor, ..)
-                if cursor.cluster != cluster || cursor.after.at > status.clock =>
-            {
-                Next::Answer(HistoryAnswer::Foreign)
-            }
-            Round::Scan(cursor, ..)
-                if cursor.after >= Position::end_of(status.complete_after)
-                    // mutant: cursor_checks_past
-                    && ![0, Cursor::UNCHECKED_PAST].contains(&cursor.past)
-                    && cursor.past != pasts.at(cursor.after.at) =>
-            {
-                Next::Answer(HistoryAnswer::Foreign)
-            }
-            // It comes from a key's history, and nothing says that the rest of its past is still here.
-            Round::Scan(Cursor { after, past: 0, .. }, ..)
-                if after != Position::end_of(after.at) && after.at > status.complete_after =>
-            {
-                Next::Answer(HistoryAnswer::Foreign)
-            }
-            Round::Scan(cursor, ..) if may_be_whole(cursor, status) => {
-                let page = feed_page(cursor, status.clock, head, pasts, results);
-                Next::Answer(match page.transactions.first() {
-                    Some(first) if first.position.at <= status.complete_after => {
-                        HistoryAnswer::TooOld
+            Round::Seek(..) if status.is_interrupted => Next::Answer(HistoryAnswer::Interrupted),
+            Round::Seek(start, partition) => {
+                match feed::first_cursor(start, cluster, status, results) {
+                    Some(cursor) => {
+                        self.take_turn(Reader { cursor, partition, start }, context, clock.now())
                     }
-                    _ => HistoryAnswer::Changes(page),
-                })
+                    None => Next::Answer(HistoryAnswer::TooOld),
+                }
             }
-            Round::Scan(_, _, Start::After(_)) => Next::Answer(HistoryAnswer::TooOld),
-            // The oldest records were deleted between the rounds.
-            Round::Scan(_, partition, start) => Next::Ask(self.seek(start, partition)),
+            Round::Turn(_) | Round::Scan(_) => unreachable!("these have been dealt with"),
             Round::Walk(query, shard, mut walks) => {
                 let earlier = walks.add(&query, results.next().unwrap_or(QueryResult::None));
                 if let Some((earlier, split)) = earlier.zip(self.slots.origin(shard)) {
@@ -252,18 +237,25 @@ impl HistoryTask {
         &self,
         asked: &Queries,
         reports: &[ShardReport],
-        room: usize,
+        context: &mut TaskContext,
     ) -> Option<Queries> {
-        let is_abridged = |it: &ShardReport| matches!(it.result, QueryResult::Abridged { .. });
-        let (held, room) = match &self.round {
-            _ if !reports.iter().any(is_abridged) => return None,
+        // A shard abridges only what it has at the very next position.
+        let position = reports.iter().find_map(|report| match &report.result {
+            QueryResult::Abridged { records, .. } => Some(records.first()?.part.position),
+            _ => None,
+        })?;
+        let room = context.tuning.max_reply_bytes;
+        let held = |gather: &Gather| gather.parts.iter().map(Transaction::text_bytes).sum();
+        let (mut needed, room) = match &self.round {
             // The page is halved instead.
-            Round::Gather(gather) if gather.cursors.len() > 1 => (&gather.parts[..], room / 8),
-            Round::Gather(gather) => (&gather.parts[..], room),
-            _ => (&[][..], room),
+            Round::Gather(gather) if gather.cursors.len() > 1 => (held(gather), room / 8),
+            Round::Gather(gather) => (held(gather), room),
+            Round::Scan(it) => {
+                (context.mergers.text_bytes_at(it.cursor, it.partition, position), room)
+            }
+            _ => (0, room),
         };
-        let (mut again, mut needed) =
-            (asked.clone(), held.iter().map(Transaction::text_bytes).sum::<usize>());
+        let mut again = asked.clone();
         for (query, report) in again.values_mut().zip(reports) {
             needed += match (&report.result, query) {
                 (
@@ -276,6 +268,7 @@ impl HistoryTask {
                 (QueryResult::Records { records, .. }, _) => {
                     records.iter().map(|it| it.part.text_bytes()).sum()
                 }
+                (QueryResult::Run(run), _) => history::text_bytes_at(&run.records, position),
                 _ => 0,
             };
         }
@@ -290,18 +283,14 @@ impl HistoryTask {
 
     fn seek(&mut self, start: Start, partition: Partition) -> Queries {
         let query = match start {
-            Start::After(cursor) => return self.scan(cursor, partition, start),
+            Start::After(cursor) | Start::Onward(cursor) => {
+                self.round = Round::Turn(Reader { cursor, partition, start });
+                return Queries::new();
+            }
             Start::Since(time) => ShardQuery::Seek(time),
             Start::Oldest | Start::Now => ShardQuery::Status,
         };
         self.ask_all(Round::Seek(start, partition), query)
-    }
-
-    fn scan(&mut self, cursor: Cursor, partition: Partition, start: Start) -> Queries {
-        let max_bytes = self.feed_share(0);
-        let selection = Selection::Partition(partition);
-        let query = ShardQuery::Scan { after: cursor.after, selection, max_bytes };
-        self.ask_all(Round::Scan(cursor, partition, start), query)
     }
 
     fn gather(&mut self, gather: Box<Gather>, cluster: ClusterId) -> Next {
@@ -320,78 +309,11 @@ impl HistoryTask {
     }
 }
 
-/// History reaches only as far back as it does on every shard.
-fn combine(a: HistoryStatus, b: HistoryStatus) -> HistoryStatus {
-    HistoryStatus {
-        retain_seconds: a.retain_seconds.min(b.retain_seconds),
-        kept_after: a.kept_after.max(b.kept_after),
-        complete_after: a.complete_after.max(b.complete_after),
-        complete_since: a.complete_since.max(b.complete_since),
-        is_interrupted: a.is_interrupted || b.is_interrupted,
-        rebuilt_in: a.rebuilt_in.max(b.rebuilt_in),
-        clock: a.clock.max(b.clock),
-    }
-}
-
-/// The cursor for a start, unless history does not go back that far.
-fn first_cursor(
-    start: Start,
-    cluster: ClusterId,
-    status: HistoryStatus,
-    results: impl Iterator<Item = QueryResult>,
-) -> Option<Cursor> {
-    let (at, not_before) = match start {
-        Start::After(cursor) => return Some(cursor),
-        Start::Oldest => (status.complete_after, None),
-        Start::Now => (status.clock, None),
-        Start::Since(time) if time < status.complete_since => return None,
-        Start::Since(time) => {
-            let start = |it| if let QueryResult::Start(at) = it { at } else { Timestamp(0) };
-            (results.map(start).min()?, Some(time))
-        }
-    };
-    // mutant: start_passes_gap
-    Some(Cursor { after: Position::end_of(at), cluster, past: 0, not_before })
-}
-
-/// Whether history has all that is to follow a cursor. A start by time may lie before the position
-/// from which history is whole, since the shards do not begin or delete theirs at one moment. It is
-/// never moved up to there. It passes over what is too early, and fails if it meets anything else.
-fn may_be_whole(cursor: Cursor, status: HistoryStatus) -> bool {
-    cursor.after >= Position::end_of(status.complete_after)
-        || cursor.not_before.is_some_and(|time| time >= status.complete_since)
-}
-
-/// Merges the shards' records, as far as all of the shards have given theirs.
-fn feed_page(
-    cursor: Cursor,
-    clock: Timestamp,
-    head: Timestamp,
-    pasts: Fingerprints,
-    results: impl Iterator<Item = QueryResult>,
-) -> FeedPage {
-    let (mut parts, mut end) = (Vec::new(), Position::end_of(clock));
-    for result in results {
-        let (records, through) = records_of(result);
-        parts.extend(records.into_iter().map(|record| record.part));
-        // mutant: feed_lowest_shard
-        end = end.min(through);
-    }
-    parts.retain(|part| part.position <= end);
-    let mut transactions = history::merge(parts);
-    if let Some(time) = cursor.not_before {
-        transactions.drain(..transactions.iter().take_while(|it| it.time < time).count());
-    }
-    let not_before = cursor.not_before.filter(|_| transactions.is_empty());
-    let after = end.max(cursor.after);
-    let next = Cursor { after, past: pasts.at(after.at), not_before, ..cursor };
-    FeedPage { transactions, next, head: Position::end_of(head).max(after), pasts }
-}
-
 /// The memory of the records in a shard's response.
 pub fn memory_of(response: &ControlResponse) -> usize {
     let ControlResponse::History(report) = response else { return 0 };
     match &report.result {
+        QueryResult::Run(run) => run.records.len(),
         QueryResult::Records { records, .. } | QueryResult::Abridged { records, .. } => {
             records.iter().map(|record| record.part.memory()).sum()
         }

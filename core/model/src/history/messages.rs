@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ChangeRecord, Cursor, Epoch, Fingerprints, KeyCursor, Partition, Piece, Position, Transaction,
+    ChangeRecord, Cursor, Epoch, Fingerprints, KeyCursor, Partition, Piece, Position, Run,
+    Transaction,
 };
 use crate::{Blob, ClusterId, Slot, Timestamp, backup::ExcludedShards, step::UnixMillis};
 
@@ -31,6 +32,15 @@ pub enum Start {
     Since(UnixMillis),
     /// Where an earlier answer left off.
     After(Cursor),
+    /// The same, for a consumer that needs no [head](FeedPage::head). Most such pages need no shard.
+    Onward(Cursor),
+}
+
+impl Start {
+    /// The cursor that it gives, if it gives one.
+    pub fn cursor(self) -> Option<Cursor> {
+        if let Start::After(cursor) | Start::Onward(cursor) = self { Some(cursor) } else { None }
+    }
 }
 
 /// A request for one page of a key's history.
@@ -85,8 +95,8 @@ pub struct FeedPage {
     /// Where to go on.
     pub next: Cursor,
     /// Every transaction that was acknowledged before the request is at or before this. It is never
-    /// before `next`.
-    pub head: Position,
+    /// before `next`. Only a page for [`Start::Onward`] has none.
+    pub head: Option<Position>,
     /// For the cursors of the transactions.
     pub pasts: Fingerprints,
 }
@@ -115,6 +125,21 @@ pub struct HistoryStatus {
     pub rebuilt_in: u64,
     /// The leader's clock, or the highest of all.
     pub clock: Timestamp,
+}
+
+impl HistoryStatus {
+    /// History reaches only as far back as it does on every shard.
+    pub fn and(self, other: HistoryStatus) -> HistoryStatus {
+        HistoryStatus {
+            retain_seconds: self.retain_seconds.min(other.retain_seconds),
+            kept_after: self.kept_after.max(other.kept_after),
+            complete_after: self.complete_after.max(other.complete_after),
+            complete_since: self.complete_since.max(other.complete_since),
+            is_interrupted: self.is_interrupted || other.is_interrupted,
+            rebuilt_in: self.rebuilt_in.max(other.rebuilt_in),
+            clock: self.clock.max(other.clock),
+        }
+    }
 }
 
 /// A coordinator's question for a shard. The answer is a [`ShardReport`].
@@ -150,6 +175,18 @@ pub enum Selection {
     Only(Vec<Position>),
     /// For a backup: all of them up to this timestamp, to which the shard's clock is raised.
     Through(Timestamp, ExcludedShards),
+    /// As `Partition`, for a coordinator that does not need them yet, and so takes none beyond `max_bytes`.
+    Ahead(Partition),
+}
+
+impl Selection {
+    /// Its share of the feed, if it is for one.
+    pub fn partition(&self) -> Option<Partition> {
+        match *self {
+            Selection::Partition(partition) | Selection::Ahead(partition) => Some(partition),
+            Selection::Only(_) | Selection::Through(..) => None,
+        }
+    }
 }
 
 /// A shard's answer to a [`ShardQuery`].
@@ -196,9 +233,11 @@ pub enum QueryResult {
         /// Their [length as text](Transaction::text_bytes) then.
         text_bytes: u64,
     },
-    /// A part of `Records` or `Abridged`, for a coordinator that asked for one.
+    /// A part of `Records`, `Abridged` or `Run`, for a coordinator that asked for one.
     Piece(Box<Piece>),
     /// A `Key` or a `KeyCutShort` that has reached the time before this shard was split from another.
     /// That one has the key's earlier records, to which these buckets lead.
     KeyInherited(Box<QueryResult>, Vec<super::TimeBucket>),
+    /// The answer to a `Scan` of the feed, unless that has met a large record.
+    Run(Run),
 }

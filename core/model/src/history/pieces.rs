@@ -85,6 +85,7 @@ impl Piece {
 
 fn through_of(result: &mut QueryResult) -> Option<&mut Position> {
     match result {
+        QueryResult::Run(run) => Some(&mut run.through),
         QueryResult::Records { through, .. } | QueryResult::Abridged { through, .. } => {
             Some(through)
         }

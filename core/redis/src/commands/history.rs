@@ -26,7 +26,7 @@ pub const COMMANDS: &[Command] = &[
         "Returns the transactions that changed a key, or turns history on or off.",
     ),
     Command::new("changes", -1, Keys::None, Alone(feed::changes)).doc(
-        "[AFTER cursor | SINCE time | NOW] [PART index count] [MATCH pattern]... [BLOCK milliseconds]",
+        "[AFTER cursor | SINCE time | NOW] [PART index count] [MATCH pattern]... [BLOCK milliseconds] [NOHEAD]",
         "Returns the next committed transactions, whole and in order.",
     ),
 ];
@@ -102,8 +102,8 @@ pub fn reply(client: &mut Client, period: Option<u32>, answer: Answer) -> Result
             client.replies.array(3);
             client.replies.bulk(page.next.to_text());
             reply_with_transactions(client, transactions, |it| page.cursor_after(it));
-            let head = Cursor { not_before: page.next.not_before, ..page.cursor_after(page.head) };
-            client.replies.bulk(head.to_text());
+            let head = |it| Cursor { not_before: page.next.not_before, ..page.cursor_after(it) };
+            client.replies.bulk_or_nil(page.head.map(|it| head(it).to_text()));
         }
         (HistoryAnswer::Key(transactions, next, (cluster, pasts)), _) => {
             client.replies.array(2);

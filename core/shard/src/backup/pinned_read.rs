@@ -277,6 +277,7 @@ impl PinnedSnapshot {
                 Err(_) => rows,
             },
             Query::Range(range) => self.apply_patch_to_range(range, rows, last),
+            Query::Share(_) => rows,
         }
     }
 

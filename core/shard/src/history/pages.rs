@@ -10,7 +10,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     coverage,
     history::{Position, TimeBucket},
-    rows::{Change, Query, Range, Row},
+    rows::{Change, Query, Range, Row, Share},
     step::UnixMillis,
 };
 
@@ -179,8 +179,27 @@ impl Pages {
         // They are copied now, since they may be stored just after the engine has been read.
         let is_within = |row: &&Row| row.name >= range.from && row.name.starts_with(&range.prefix);
         let unstored = self.unstored.iter().map(|(_, row)| row).filter(is_within).cloned();
-        let pending = PendingLoad { limit: range.limit, unstored: unstored.collect() };
+        let pending =
+            PendingLoad { full_at: (range.limit, Range::MAX_BYTES), unstored: unstored.collect() };
         (pending, Effect::Load { load: LoadId(load), query: Query::Range(Box::new(range)) })
+    }
+
+    /// As [`Pages::prepare_load`], for the pages of one share of the feed.
+    pub(super) fn prepare_share(
+        &mut self,
+        share: Share,
+        load: LoadFor,
+        outbox: &mut Outbox,
+    ) -> (PendingLoad, Effect) {
+        self.close(outbox);
+        let is_wanted = |row: &&Row| {
+            (&share.from..&share.until).contains(&&row.name)
+                && share.next_after_unwanted(&row.name).is_none()
+        };
+        let unstored = self.unstored.iter().map(|(_, row)| row).filter(is_wanted).cloned();
+        let pending =
+            PendingLoad { full_at: (usize::MAX, share.max_bytes), unstored: unstored.collect() };
+        (pending, Effect::Load { load: LoadId(load), query: Query::Share(Box::new(share)) })
     }
 }
 
@@ -198,7 +217,8 @@ pub fn pages_from(from: &[u8], limit: usize) -> Range {
 /// A load that the engine has yet to answer.
 #[derive(Default)]
 pub struct PendingLoad {
-    limit: usize,
+    /// An answer of so many rows, or so many bytes, may not be all.
+    full_at: (usize, usize),
     unstored: Vec<Row>,
 }
 
@@ -211,7 +231,9 @@ pub struct Loaded {
 
 impl PendingLoad {
     pub fn finish(self, mut rows: Vec<Row>) -> Loaded {
-        let last = rows.last().filter(|_| Range::is_full(self.limit, &rows));
+        let (limit, max_bytes) = self.full_at;
+        let is_full = rows.len() >= limit || rows.iter().map(Row::size).sum::<usize>() >= max_bytes;
+        let last = rows.last().filter(|_| is_full);
         let rest = last.map(|row| row_keys::successor(&row.name));
         let is_due = |row: &Row| rest.as_ref().is_none_or(|rest| *row.name < **rest);
         // mutant: feed_unstored_pages

@@ -204,7 +204,7 @@ impl History {
         let (reader, range) = match waiting.query {
             ShardQuery::Scan { after, selection, max_bytes } => {
                 let through = match &selection {
-                    Selection::Partition(_) => {
+                    Selection::Partition(_) | Selection::Ahead(_) => {
                         Position::end_of(ctx.intents.resolved_timestamp(clock))
                     }
                     Selection::Only(positions) => positions.last().copied().unwrap_or_default(),
@@ -212,12 +212,11 @@ impl History {
                 };
                 let mut scan = Scan::new(after, through, selection, max_bytes);
                 scan.piece = waiting.piece;
-                let gap_end = self.queries.gaps.end_for(&scan);
-                if let Some(end) = gap_end {
+                let is_in_gap = self.queries.gaps.answer(&mut scan);
+                if is_in_gap {
                     coverage::reached("history: a scan is answered from a known gap");
-                    scan.through = scan.through.min(end);
                 }
-                let range = scan.start().filter(|_| gap_end.is_none());
+                let range = scan.start().filter(|_| !is_in_gap);
                 (Reader::Scan(scan), range)
             }
             ShardQuery::Seek(time) => {
@@ -271,7 +270,12 @@ impl History {
     ) -> Result<(), Malformed> {
         if let Some(range) = range {
             let purpose = LoadFor::HistoryQuery(self.queries.running.vacant_key() as u32);
-            let (load, effect) = self.pages.prepare_load(range, purpose, ctx.outbox);
+            let share =
+                if let Reader::Scan(scan) = &reader { scan.share_from(&range) } else { None };
+            let (load, effect) = match share {
+                Some(share) => self.pages.prepare_share(share, purpose, ctx.outbox),
+                None => self.pages.prepare_load(range, purpose, ctx.outbox),
+            };
             match &mut reader {
                 // All that a backup is to copy has been applied by now. So it waits for the log and for
                 // a majority before it loads anything, and holds no records meanwhile.
@@ -321,7 +325,7 @@ impl History {
         match scan.selection {
             Selection::Only(_) => Vec::new(),
             Selection::Through(..) => vec![self.seal_epoch(clock, ctx.outbox)],
-            Selection::Partition(_) => {
+            Selection::Partition(_) | Selection::Ahead(_) => {
                 self.seal_through(scan.after.at, scan.through.max(scan.after).at, clock, ctx)
             }
         }

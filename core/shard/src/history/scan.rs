@@ -6,45 +6,52 @@ use tallyport_model::{
     Blob, Threshold,
     codec::{self, Malformed},
     history::{
-        ChangeRecord, Epoch, Partition, PieceRequest, Position, QueryResult, Selection, TimeBucket,
+        ChangeRecord, Epoch, MAX_RUN_BYTES, Partition, PieceRequest, Position, QueryResult, Run,
+        Selection, TimeBucket,
     },
-    rows::Range,
+    rows::{Range, Share},
 };
 
 use super::pages::{self, Item, Loaded};
 use crate::row_keys::{self, RowName};
 
-/// How many pages one load asks for, if all of them are wanted and if only some buckets are.
+/// How many pages one load asks for, for a backup and for chosen transactions.
 const DENSE_ROWS: Threshold = Threshold::new(64, 3);
 const SPARSE_ROWS: Threshold = Threshold::new(8, 2);
 /// A scan of the feed ends after so many loads, so that its answer is never late.
 const MAX_LOADS: Threshold = Threshold::new(64, 2);
 /// Records up to this size are never abridged, since that costs their reader another round.
 const SMALL_BYTES: Threshold = Threshold::new(32 << 10, 200);
+/// A record of up to this size is not decoded to see how long its line is.
+const PLAIN_BYTES: Threshold = Threshold::new(512, 60);
 /// A leader remembers so many [`Gaps`].
 const MAX_GAPS: usize = 8;
 
 /// Stretches of the feed that have no record, and end just before one that is too large for a page.
 /// Without them, a consumer would have that record loaded again for every page until it got there.
 #[derive(Default)]
-pub struct Gaps(VecDeque<(Partition, Position, Position)>);
+pub struct Gaps(VecDeque<(Partition, Position, Position, u32)>);
 
 impl Gaps {
     /// Takes a scan that has ended. It stayed within the resolved timestamp, so its gap stays empty.
     pub fn note(&mut self, scan: &Scan) {
-        if let Selection::Partition(partition) = scan.selection
-            && scan.has_left_out
+        if let Some(partition) = scan.selection.partition()
+            && scan.next_bytes > 1
             && scan.found.is_empty()
         {
             self.0.truncate(MAX_GAPS - 1);
-            self.0.push_front((partition, scan.after, scan.through));
+            self.0.push_front((partition, scan.after, scan.through, scan.next_bytes));
         }
     }
 
-    /// Where the gap ends in which this scan begins, if it is known to begin in one.
-    pub fn end_for(&self, scan: &Scan) -> Option<Position> {
-        let mut gaps = self.0.iter().filter(|it| scan.selection == Selection::Partition(it.0));
-        gaps.find(|(_, after, through)| (*after..*through).contains(&scan.after)).map(|it| it.2)
+    /// Ends a scan with the gap in which it begins, and says whether it is known to begin in one.
+    pub fn answer(&self, scan: &mut Scan) -> bool {
+        let mut gaps = self.0.iter().filter(|it| scan.selection.partition() == Some(it.0));
+        let gap = gaps.find(|(_, after, through, _)| (*after..*through).contains(&scan.after));
+        if let Some(&(_, _, through, next_bytes)) = gap.filter(|it| it.2 <= scan.through) {
+            (scan.through, scan.next_bytes) = (through, next_bytes);
+        }
+        gap.is_some()
     }
 }
 
@@ -61,8 +68,8 @@ pub struct Scan {
     /// Encoded records, in no order, each with its [size](Scan::size_of) once that is known.
     found: Vec<(Position, Blob, Option<usize>)>,
     loads: usize,
-    /// Whether it has loaded a record for which it had no room.
-    has_left_out: bool,
+    /// See [`Run::next_bytes`].
+    next_bytes: u32,
 }
 
 impl Scan {
@@ -77,7 +84,7 @@ impl Scan {
             max_bytes,
             found: Vec::new(),
             loads: 0,
-            has_left_out: false,
+            next_bytes: 0,
         }
     }
 
@@ -88,6 +95,14 @@ impl Scan {
     /// The first pages to load, if any are needed.
     pub fn start(&self) -> Option<Range> {
         self.range_from(row_keys::history_bucket(TimeBucket::of(self.after.at)))
+    }
+
+    /// For a scan of the feed, what to load in place of this range.
+    pub fn share_from(&self, range: &Range) -> Option<Share> {
+        let until = row_keys::history_bucket(TimeBucket::of(self.through.at).next());
+        let max_bytes = self.max_bytes.clamp(1, MAX_RUN_BYTES);
+        let (from, partition) = (range.from.clone(), self.selection.partition()?);
+        Some(Share { from, until: Blob::new(&until), partition, max_bytes })
     }
 
     /// Takes some pages, and says which to load next.
@@ -105,15 +120,22 @@ impl Scan {
                 }
             }
         }
-        self.keep_within_budget()?;
+        let bytes = self.keep_within_budget()?;
         let Some(rest) = rest else { return Ok(None) };
 
         // Only the buckets before the last page's are sure to be complete.
         self.loads += 1;
         let complete = Position::end_of(row_keys::parse_history_page(&rest)?.0.before());
         let is_feed = !matches!(self.selection, Selection::Only(_));
-        if is_feed && self.loads >= MAX_LOADS.get() && complete > self.after {
-            self.through = self.through.min(complete);
+        let has_enough = self.selection.partition().is_some()
+            && !self.found.is_empty()
+            && bytes >= self.max_bytes / 2;
+        if is_feed
+            && (has_enough || self.loads >= MAX_LOADS.get())
+            && complete > self.after
+            && complete < self.through
+        {
+            (self.through, self.next_bytes) = (complete, 1);
         }
         Ok(self.range_from(rest))
     }
@@ -128,6 +150,12 @@ impl Scan {
     fn into_whole(self) -> Result<QueryResult, Malformed> {
         let within = self.found.iter().filter(|(position, ..)| *position <= self.through);
         let bytes: usize = within.clone().filter_map(|(.., size)| *size).sum();
+        if self.selection.partition().is_some() && bytes <= self.max_bytes.min(MAX_RUN_BYTES) {
+            let mut records = Vec::with_capacity(bytes + 2 * self.found.len());
+            within.for_each(|(_, record, _)| codec::put_bytes(record, &mut records));
+            let Scan { through, next_bytes, .. } = self;
+            return Ok(QueryResult::Run(Run { records: Blob::new(&records), through, next_bytes }));
+        }
         let mut records: Vec<ChangeRecord> =
             within.map(|(_, record, _)| codec::decode(record)).collect::<Result<_, _>>()?;
         let through = self.through;
@@ -144,30 +172,34 @@ impl Scan {
 
     /// Drops the last transactions if the records are too large. An answer goes over its budget only
     /// for the very next position, so a coordinator never holds a large record from every shard.
-    fn keep_within_budget(&mut self) -> Result<(), Malformed> {
+    /// Returns the size of all that it has looked at.
+    fn keep_within_budget(&mut self) -> Result<usize, Malformed> {
         self.found.sort_by_key(|(position, ..)| *position);
         let (mut bytes, is_for_backup) = (0, self.is_for_backup());
         let first = self.found.first().map(|(position, ..)| position.at);
+        let is_ahead = matches!(self.selection, Selection::Ahead(_));
         for (position, record, size) in &mut self.found {
             bytes += *size.insert(size.map_or_else(|| Scan::size_of(record, &self.selection), Ok)?);
-            if bytes > self.max_bytes && position.previous() > self.after {
+            // mutant: ahead_takes_nothing_large
+            if bytes > self.max_bytes && (is_ahead || position.previous() > self.after) {
+                self.next_bytes = size.unwrap_or_default().try_into().unwrap_or(u32::MAX);
                 // A backup that goes on from within a timestamp needs room for the largest record.
                 let is_ordinary = *size <= Some(self.max_bytes) && first < Some(position.at);
                 let tag = if is_for_backup && is_ordinary { 0 } else { position.tag };
                 let position = Position { tag, ..*position };
                 self.through = self.through.min(position.previous());
                 self.found.retain(|(kept, ..)| *kept < position);
-                self.has_left_out = true;
                 break;
             }
         }
-        Ok(())
+        Ok(bytes)
     }
 
     /// What a record counts for. It names a key once, but a line of text does so for every field.
     fn size_of(record: &[u8], selection: &Selection) -> Result<usize, Malformed> {
         Ok(match selection {
             Selection::Through(..) => record.len(),
+            _ if record.len() <= PLAIN_BYTES.get() => record.len(),
             _ => record.len().max(codec::decode::<ChangeRecord>(record)?.part.text_bytes() / 2),
         })
     }
@@ -175,7 +207,7 @@ impl Scan {
     fn wants(&self, position: Position) -> bool {
         (self.after < position && position <= self.through)
             && match &self.selection {
-                Selection::Partition(_) | Selection::Through(..) => true,
+                Selection::Partition(_) | Selection::Ahead(_) | Selection::Through(..) => true,
                 Selection::Only(positions) => positions.binary_search(&position).is_ok(),
             }
     }
@@ -183,7 +215,9 @@ impl Scan {
     /// The first bucket from this one on that may have a record that is wanted.
     fn first_wanted(&self, from: TimeBucket) -> Option<TimeBucket> {
         let bucket = match &self.selection {
-            Selection::Partition(partition) => partition.first_from(from),
+            Selection::Partition(partition) | Selection::Ahead(partition) => {
+                partition.first_from(from)
+            }
             Selection::Through(..) => from,
             Selection::Only(positions) => {
                 let place = positions.partition_point(|it| TimeBucket::of(it.at) < from);
@@ -195,11 +229,7 @@ impl Scan {
 
     fn range_from(&self, name: RowName) -> Option<Range> {
         let bucket = self.first_wanted(row_keys::history_bucket_of(&name)?)?;
-        let is_dense = matches!(
-            self.selection,
-            Selection::Partition(Partition { count: ..=1, .. }) | Selection::Through(..)
-        );
-        let limit = if is_dense { DENSE_ROWS } else { SPARSE_ROWS };
+        let limit = if self.is_for_backup() { DENSE_ROWS } else { SPARSE_ROWS };
         Some(pages::pages_from(&name.max(row_keys::history_bucket(bucket)), limit.get()))
     }
 }

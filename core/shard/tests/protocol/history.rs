@@ -521,7 +521,7 @@ fn a_consumer_that_has_caught_up_is_at_the_head_of_the_same_reply() {
     clock.observe(clock.reading() + Duration::from_millis(1));
     let request = HistoryRequest::Changes(Start::After(cursor.unwrap()), Partition::WHOLE);
     let HistoryAnswer::Changes(page) = ask(&mut harness, request) else { panic!("no page") };
-    assert_eq!(page.next.after, page.head);
+    assert_eq!(Some(page.next.after), page.head);
     end_history(harness);
 }
 
@@ -593,7 +593,7 @@ fn feed_pages(harness: &mut Harness) -> Vec<Vec<Transaction>> {
         let HistoryAnswer::Changes(page) = ask(harness, request) else { panic!("no page") };
         start = Start::After(page.next);
         pages.push(page.transactions);
-        if page.next.after >= page.head {
+        if page.next.after >= page.head.unwrap() {
             return pages;
         }
     }
@@ -962,12 +962,12 @@ fn a_page_in_pieces_outlasts_its_leader_and_knows_of_what_was_acknowledged_befor
     let [Answer::History(answer)] = &answers[..] else { panic!("it was not served") };
     let HistoryAnswer::Changes(page) = &**answer else { panic!("no page") };
     assert!(Some(&page.transactions) == expected.as_ref());
-    assert!(page.head.at >= harness.last_commit());
+    assert!(page.head.unwrap().at >= harness.last_commit());
 
     // All of the pieces are here now, and they do not hide that history has been turned off.
     assert_eq!(harness.run("SET b 2"), "ok");
     let HistoryAnswer::Changes(page) = ask(&mut harness, request.clone()) else { panic!() };
-    assert!(page.head.at >= harness.last_commit());
+    assert!(page.head.unwrap().at >= harness.last_commit());
     ask(&mut harness, HistoryRequest::Configure(0));
     assert_eq!(ask(&mut harness, request), HistoryAnswer::Off);
     end_history(harness);

@@ -21,6 +21,8 @@ use tallyport_redis::limits::MAX_REQUEST_BYTES;
 const MIN_CLIENT_BYTES: usize = 32 << 20;
 /// A worker writes a reply in one turn, so more memory does not allow a larger one than this.
 const MAX_REPLY_BYTES: usize = 256 << 20;
+/// This is about half a second of the feed, at the highest rate at which one worker merges it.
+const MAX_FEED_AHEAD_BYTES: usize = 48 << 20;
 /// What a burst of large requests needs, however little memory there is.
 const MIN_BURST_BYTES: usize = 128 << 20;
 /// About what a small request can take in a coordinator, with its place in the tables there.
@@ -86,6 +88,11 @@ impl Shares {
     pub fn pages_at_once(&self) -> usize {
         let largest = self.largest_reply().max(2 * MAX_REQUEST_BYTES + self.largest_edits());
         (self.clients / largest).max(1)
+    }
+
+    /// The records that one worker may fetch ahead of the feed's consumers. The caches give way to them.
+    pub fn feed_ahead(&self) -> usize {
+        (self.clients / 8).min(MAX_FEED_AHEAD_BYTES)
     }
 
     /// The room for pages on their way to backups. The other half is for those that are being sent.

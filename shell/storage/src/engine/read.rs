@@ -13,7 +13,7 @@ use rocksdb::{PerfContext, PerfMetric, ReadOptions, ReadTier, Snapshot};
 use tallyport_model::{
     Blob, GroupId, codec,
     disk::Applied,
-    rows::{Query, Range, Row, names::Prefix, packed},
+    rows::{Query, Range, Row, Share, names::Prefix, packed},
 };
 
 use super::{
@@ -124,7 +124,7 @@ impl Engine {
                     (Source::Live(stage.runs_at_once()?), || reading(ReadTier::BlockCache));
                 self.row(group, name, source, &self.without_io, options).ok()
             }
-            Query::Range(_) => None,
+            Query::Range(_) | Query::Share(_) => None,
             Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
             Query::Prefix(prefix) => self.try_scan(group, prefix, |rows| {
                 let mut row_buffer = RowBuffer::new(INLINE_BYTES);
@@ -259,6 +259,17 @@ impl Engine {
                     self.note_passed(group, family, staged + stored);
                 }
                 page
+            }
+            Query::Share(share) => {
+                let options = || {
+                    let mut options = ReadOptions::default();
+                    options.fill_cache(false);
+                    options.set_total_order_seek(true);
+                    options
+                };
+                let span = Span { prefix: keys::HISTORY_PAGES, until: Some(&share.until) };
+                let families = Family::under(span.prefix);
+                self.walk(group, span, families, source, options, |rows| share_of(rows, share))
             }
             Query::Prefix(prefix) => {
                 let options = || for_whole_prefix(prefix, ReadOptions::default());
@@ -422,6 +433,35 @@ fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, DiskError> {
         rows.push(row);
         if is_last {
             break;
+        }
+    }
+    Ok(rows)
+}
+
+fn share_of(cursor: &mut Cursor, share: &Share) -> Result<Vec<Row>, DiskError> {
+    /// A seek reads a chunk anew, which costs as much as to pass so many rows.
+    const ROWS_PER_SEEK: usize = 256;
+    let (mut rows, mut bytes, mut passed) = (Vec::new(), 0, 0);
+    if share.from >= share.until {
+        return Ok(rows);
+    }
+    cursor.seek(&share.from)?;
+    while let Some((name, value)) = cursor.next()? {
+        match share.next_after_unwanted(name) {
+            Some(_) if passed < ROWS_PER_SEEK => passed += 1,
+            Some(next) if next[..] >= *share.until => break,
+            Some(next) => {
+                cursor.seek(&next)?;
+                passed = 0;
+            }
+            None => {
+                let row = Row { name: name.into(), value: value.into() };
+                (bytes, passed) = (bytes + row.size(), 0);
+                rows.push(row);
+                if bytes >= share.max_bytes {
+                    break;
+                }
+            }
         }
     }
     Ok(rows)

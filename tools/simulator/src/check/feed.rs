@@ -122,7 +122,7 @@ impl<'a> FeedCheck<'a> {
     ) -> Verdict {
         let is_own = |at| partition.first_from(TimeBucket::of(at)) == TimeBucket::of(at);
         let (after, not_before) = match start {
-            Start::After(cursor) => (Some(cursor.after), cursor.not_before),
+            Start::After(cursor) | Start::Onward(cursor) => (Some(cursor.after), cursor.not_before),
             Start::Since(time) => (None, Some(time)),
             Start::Oldest | Start::Now => (None, None),
         };
@@ -153,6 +153,10 @@ impl<'a> FeedCheck<'a> {
             let is_missed = is_due && !shown.contains(&commit.call) && self.has_effect(commit);
             ensure!(!is_missed, WholeFeed, "{commit:?} is missing between {from:?} and {next:?}");
         }
+        let Some(head) = head else {
+            ensure!(matches!(start, Start::Onward(_)), WholeFeed, "{start:?} is given no head");
+            return Ok(());
+        };
         for timeline in self.replay.keys.values() {
             let missed = timeline.missed(None, head.at, sent);
             ensure!(missed.is_none(), WholeFeed, "the head {head:?} is below {missed:?}");

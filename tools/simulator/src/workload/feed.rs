@@ -45,7 +45,12 @@ impl Workload {
                 // A consumer may have stored the cursor of any transaction.
                 let own = page.transactions.first().filter(|_| self.rng.chance(0.2));
                 let cursor = own.map_or(page.next, |it| page.cursor_after(it.position));
-                HistoryRequest::Changes(Start::After(cursor), *partition)
+                let start = self.rng.pick(&[
+                    Start::After(cursor),
+                    Start::Onward(cursor),
+                    Start::Onward(cursor),
+                ]);
+                HistoryRequest::Changes(start, *partition)
             }
             (HistoryRequest::Key(query), HistoryAnswer::Key(_, next @ Some(_), _)) => {
                 HistoryRequest::Key(KeyQuery { cursor: next.clone(), ..query.clone() })

@@ -42,6 +42,8 @@ pub struct Consumer {
     empty_page: Option<FeedPage>,
     /// It does not pause until it has come this far.
     goal: Option<Position>,
+    /// Whether its reply is to have a head.
+    wants_head: bool,
     since: Option<Instant>,
     state: State,
     is_unblocked_with_error: bool,
@@ -58,7 +60,7 @@ enum State {
 pub fn changes(client: &mut Client, arguments: Arguments) -> Result {
     let (mut start, mut partition, mut patterns, mut timeout) =
         (None, Partition::WHOLE, Vec::new(), None);
-    let mut words = arguments.iter();
+    let (mut words, mut wants_head) = (arguments.iter(), true);
     while let Some(option) = words.next() {
         let mut operand = || words.next().ok_or(SYNTAX);
         match (&option.to_ascii_lowercase()[..], start) {
@@ -75,6 +77,7 @@ pub fn changes(client: &mut Client, arguments: Arguments) -> Result {
             }
             (b"match", _) => patterns.push(operand()?),
             (b"block", _) => timeout = Some(parse_timeout(operand()?)?),
+            (b"nohead", _) => wants_head = false,
             _ => return Err(SYNTAX.into()),
         }
     }
@@ -85,14 +88,16 @@ pub fn changes(client: &mut Client, arguments: Arguments) -> Result {
         timeout,
         empty_page: None,
         goal: None,
+        wants_head,
         since: None,
         state: State::Looking,
         is_unblocked_with_error: false,
     };
-    client.request(
-        consumer.request(start.unwrap_or(Start::Oldest)),
-        Awaited::Changes(Box::new(consumer)),
-    )
+    let start = match start {
+        Some(Start::After(cursor)) if !wants_head => Start::Onward(cursor),
+        start => start.unwrap_or(Start::Oldest),
+    };
+    client.request(consumer.request(start), Awaited::Changes(Box::new(consumer)))
 }
 
 fn parse_timeout(text: &[u8]) -> Result<Duration> {
@@ -150,13 +155,15 @@ impl Consumer {
             && let HistoryAnswer::Changes(page) = &mut **found
         {
             page.transactions.retain(|it| self.wants(it));
+            // Under steady writes the feed never reaches the head of the same page.
+            let head = self.goal.or(page.head);
+            page.head = head.map(|it| it.max(page.next.after)).filter(|_| self.wants_head);
             if page.transactions.is_empty() && self.timeout.is_some() {
-                // Under steady writes the feed never reaches the head of the same page.
-                let goal = Some(self.goal.unwrap_or(page.head)).filter(|&it| page.next.after < it);
+                let goal = head.filter(|&it| page.next.after < it);
                 let has_moved =
                     self.empty_page.as_ref().is_none_or(|it| it.next.after < page.next.after);
-                self.state =
-                    if goal.is_some() && has_moved { State::Behind } else { State::CaughtUp };
+                let is_behind = goal.is_some() || head.is_none();
+                self.state = if is_behind && has_moved { State::Behind } else { State::CaughtUp };
                 (self.goal, self.empty_page) = (goal, Some(page.clone()));
                 client.awaited = Some(Awaited::Changes(self));
                 return Ok(());
@@ -194,7 +201,8 @@ impl Consumer {
             return Some(until);
         }
         self.state = State::Looking;
-        *call = Some(Call::Request(self.request(Start::After(cursor))));
+        let start = if self.goal.is_some() { Start::Onward } else { Start::After };
+        *call = Some(Call::Request(self.request(start(cursor))));
         None
     }
 }

@@ -1,0 +1,77 @@
+//! What a coordinator keeps between the pages of the feed, so that each shard sends each record once.
+//!
+//! A [`Merger`] is found by the cursor with which its last page ended. It is only a cache: a consumer's
+//! cursor is still all of its state, and one that finds no merger is given a new one.
+
+mod merger;
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Instant, Threshold, coverage,
+    history::{Cursor, Partition, Position},
+};
+
+pub use self::merger::{Merger, Pace, first_share, prompt_round};
+
+/// Further consumers take turns with the merger that has come least far.
+const MAX_MERGERS: Threshold = Threshold::new(8, 2);
+/// A merger is dropped when its consumer has been away for this long.
+const TTL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Mergers {
+    /// Each with the time of its last use.
+    all: Vec<(Merger, Instant)>,
+    /// When a page was last made.
+    pub served_at: Option<Instant>,
+}
+
+impl Mergers {
+    /// Takes out the merger that is at this cursor, or makes one.
+    pub fn take(&mut self, cursor: Cursor, partition: Partition, shards: u16) -> Merger {
+        // A merger knows nothing of a shard that a split has made since.
+        // mutant: merger_knows_every_shard
+        self.all.retain(|(it, _)| it.shards() == shards);
+        match self.all.iter().position(|(it, _)| it.is_at(cursor, partition)) {
+            Some(place) => self.all.swap_remove(place).0,
+            None => Merger::new(cursor, partition, shards),
+        }
+    }
+
+    /// Keeps a merger, and drops others until all of them together hold at most `room` bytes.
+    pub fn keep(&mut self, merger: Merger, room: usize, now: Instant) {
+        let room = room.saturating_sub(merger.memory());
+        while self.all.len() >= MAX_MERGERS.get() || self.memory() > room {
+            coverage::reached("feed: a merger gives way to another");
+            let least = self.all.iter().enumerate().min_by_key(|(_, (it, at))| (it.window(), *at));
+            let (place, _) = least.expect("some merger holds that memory");
+            self.all.swap_remove(place);
+        }
+        self.all.push((merger, now));
+    }
+
+    /// See [`Merger::text_bytes_at`].
+    pub fn text_bytes_at(&self, cursor: Cursor, partition: Partition, position: Position) -> usize {
+        let found = self.all.iter().find(|(it, _)| it.is_at(cursor, partition));
+        found.map_or(0, |(it, _)| it.text_bytes_at(position))
+    }
+
+    /// How much of `room` a merger that has been taken out may fill.
+    pub fn share_of(&self, room: usize) -> usize {
+        let busy = self.all.iter().filter(|(it, _)| it.has_grown()).count();
+        (room / (busy + 1)).min(room.saturating_sub(self.memory()))
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.all.iter().map(|(_, used_at)| *used_at + TTL).min()
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.all.retain(|(_, used_at)| now < *used_at + TTL);
+    }
+
+    fn memory(&self) -> usize {
+        self.all.iter().map(|(it, _)| it.memory()).sum()
+    }
+}
