@@ -4,6 +4,8 @@
 //! cursor is still all of its state, and one that finds no merger is given a new one.
 
 mod merger;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

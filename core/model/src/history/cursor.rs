@@ -1,9 +1,11 @@
 //! Places in the feed, and how the feed is divided among consumers.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{ClusterId, Timestamp, protocol::Attempt, step::UnixMillis};
+use crate::{ClusterId, Slot, Timestamp, protocol::Attempt, step::UnixMillis};
 
 /// A bucket is 2^22 nanoseconds, or about 4 ms.
 const BUCKET_BITS: u32 = 22;
@@ -83,6 +85,14 @@ pub struct Partition {
 impl Partition {
     /// The whole feed.
     pub const WHOLE: Partition = Partition { index: 0, count: 1 };
+
+    /// The slots of this share of the keys, for a scan or an export. They do not depend on the shards.
+    pub fn slots(self) -> Range<u16> {
+        let count = u32::from(self.count.max(1));
+        let start = |index: u32| (index * u32::from(Slot::COUNT) / count) as u16;
+        let index = u32::from(self.index) % count;
+        start(index)..start(index + 1)
+    }
 
     /// The first of this share's buckets that is not before `from`.
     pub fn first_from(self, from: TimeBucket) -> TimeBucket {

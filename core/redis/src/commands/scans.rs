@@ -6,6 +6,7 @@
 
 use tallyport_model::{
     Blob, Slot, collections,
+    history::Partition,
     key_scan::{CROWDED_COUNT, Cursor, KeyScan, Scope},
     step::{KeyspaceOp, Kind, Op, ReadOp},
 };
@@ -15,6 +16,7 @@ use super::{
         Command, Keys,
         Run::{Read, Write},
     },
+    history::feed::parse_partition,
     listing_guard::require_lister,
     random_key, snapshots,
 };
@@ -35,7 +37,7 @@ pub const SLICE_SYNTAX: &str = "key cursor [MATCH pattern] [COUNT count]";
 
 pub const COMMANDS: &[Command] = &[
     Command::new("scan", -2, Keys::None, Read(scan)).doc(
-        "cursor [MATCH pattern] [COUNT count] [TYPE (STRING | HASH | SET)]",
+        "cursor [MATCH pattern] [COUNT count] [TYPE (STRING | HASH | SET)] [PART index count]",
         "Returns some keys, and where to go on.",
     ),
     Command::new("keys", 2, Keys::None, Read(keys))
@@ -55,20 +57,26 @@ struct Options<'a> {
     pattern: &'a [u8],
     count: Option<u32>,
     kind: Option<&'a [u8]>,
+    part: Option<Partition>,
 }
 
 impl Options<'_> {
     fn parse(arguments: Arguments) -> Result<Options> {
         let cursor = parse_cursor(&arguments[0])?;
         let cursor = snapshots::unmarked(cursor).or(cursor.try_into().ok());
-        let mut options = Options { cursor, pattern: b"*", count: None, kind: None };
-        for (name, value) in arguments.skip(1).pairs().ok_or(SYNTAX)? {
+        let mut options = Options { cursor, pattern: b"*", count: None, kind: None, part: None };
+        let mut words = arguments.iter().skip(1);
+        while let Some(name) = words.next() {
+            let value = words.next().ok_or(SYNTAX)?;
             match &name.to_ascii_lowercase()[..] {
                 b"match" => options.pattern = value,
                 b"count" if integer(value)? > 0 => {
                     options.count = Some(integer(value)?.min(MAX_SCAN_COUNT.into()) as u32);
                 }
                 b"type" => options.kind = Some(value),
+                b"part" => {
+                    options.part = Some(parse_partition(value, words.next().ok_or(SYNTAX)?)?)
+                }
                 _ => return Err(SYNTAX.into()),
             }
         }
@@ -83,7 +91,9 @@ pub(super) fn parse_cursor(word: &[u8]) -> Result<u64> {
 
 /// The cursor, the count and the pattern that follow a collection's key.
 pub fn slice_options(arguments: Arguments) -> Result<(u32, u32, Blob)> {
-    let Options { cursor, pattern, count, kind: None } = Options::parse(arguments.skip(1))? else {
+    let Options { cursor, pattern, count, kind: None, part: None } =
+        Options::parse(arguments.skip(1))?
+    else {
         return Err(SYNTAX.into());
     };
     Ok((cursor.unwrap_or(u32::MAX), count.unwrap_or(DEFAULT_FIELDS), pattern.into()))
@@ -147,17 +157,38 @@ pub(super) fn list(
 }
 
 fn scan(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    let Options { cursor, pattern, count, kind } = Options::parse(arguments)?;
+    let Options { cursor, pattern, count, kind, part } = Options::parse(arguments)?;
     let from = Cursor(cursor.unwrap_or(u32::MAX).min(Cursor::LIMIT - 1));
     // A scan that has begun is one listing, wherever it goes on.
     if from == Cursor(0) {
         require_lister(plan)?;
     }
-    let key_scan = candidates(from, count.unwrap_or(DEFAULT_KEYS), plan)?;
+    let (start, end) = bounds_of(part.unwrap_or(Partition::WHOLE))?;
+    if from != Cursor(0) && !(start..=end).contains(&from) {
+        return Err("ERR invalid cursor: it is from another part".into());
+    }
+    let from = from.max(start);
+    let mut key_scan = candidates(from, count.unwrap_or(DEFAULT_KEYS), plan)?;
+    if end.0 < Cursor::LIMIT && key_scan.next.is_none_or(|next| next >= end) {
+        // mutant: scan_part_ends
+        key_scan.names.retain(|name| Slot::of(name) < end.slot());
+        key_scan.next = Some(end);
+    }
+    let next = key_scan.next.filter(|&next| next < end).map_or(0, |next| next.0);
     // No key has a type that Tallyport lacks.
-    let (kind, next) = (kind.map(collections::type_code), key_scan.next.map_or(0, |next| next.0));
+    let kind = kind.map(collections::type_code);
     let listing = Listing { kind, next: Some(next), ..list(from, key_scan, pattern, plan)? };
     Ok(ReplyFormat::Listing(Box::new(listing)))
+}
+
+/// Where a part of the keys begins, and where the next does.
+fn bounds_of(part: Partition) -> Result<(Cursor, Cursor)> {
+    let slots = part.slots();
+    if part.count > Slot::COUNT {
+        return Err(format!("ERR too many parts: the limit is {}", Slot::COUNT).into());
+    }
+    let cursor = |slot: u16| Cursor(u32::from(slot) << 16);
+    Ok((cursor(slots.start), cursor(slots.end)))
 }
 
 fn keys(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {

@@ -45,7 +45,7 @@ const WITH_KEYWORDS: [&str; 24] = [
     "SINTERCARD 2 limit limit LIMIT 3",
     "COPY db replace DB 0 REPLACE",
     "MEMORY USAGE samples SAMPLES 3",
-    "SCAN 0 MATCH type COUNT 5 TYPE HASH",
+    "SCAN 0 MATCH type COUNT 5 TYPE HASH PART 0 1",
     "SCAN 0 TYPE SET MATCH set",
     "SCAN 0 TYPE STRING",
     "FUNCTION FLUSH ASYNC",

@@ -129,6 +129,7 @@ impl Letter {
                 if let ControlResponse::History(report) = &**response
                     && match &report.result {
                         QueryResult::Records { records, .. } => !records.is_empty(),
+                        QueryResult::Run(run) => !run.records.is_empty(),
                         result => matches!(result, QueryResult::Piece(_)),
                     } =>
             {

@@ -4,10 +4,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     ClusterId, GroupId, Timestamp,
-    control::ControlRequest,
+    control::{ControlRequest, ControlResponse},
     history::{
-        Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, ShardQuery, Start, Target,
-        Transaction,
+        Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, Position, QueryResult,
+        Selection, ShardQuery, Start, Target, Transaction,
     },
     request::{Answer, Request, Ticket},
 };
@@ -1072,6 +1072,44 @@ fn smaller_pages_of_the_feed_leave_nothing_out_and_soon_grow_again() {
     let smaller = read_all(&mut harness);
     assert!((ordinary.len() + 1..ordinary.len() + 8).contains(&smaller.len()));
     assert!(smaller.concat() == ordinary.concat());
+    end_history(harness);
+}
+
+#[test]
+fn a_large_record_is_fetched_only_when_it_comes_next_although_its_shard_is_asked_ahead() {
+    let (mut harness, mut cursor) = (with_history(), None);
+    read_on(&mut harness, &mut cursor);
+    for number in 0..1500 {
+        assert_eq!(harness.run(&format!("SET a{number} {}", "v".repeat(1000))), "ok");
+    }
+    assert_eq!(harness.run(&format!("SET b {}", "v".repeat(600_000))), "ok");
+    let after = Position::end_of(harness.last_commit());
+    let scan = |harness: &mut Harness, after, selection| {
+        let control =
+            ControlRequest::History(ShardQuery::Scan { after, selection, max_bytes: 4000 });
+        let ticket = harness.submit(Request::Control { shard: Some(GroupId(1)), control });
+        let Answer::Control(responses) = harness.wait_for_answer(ticket) else {
+            panic!("no report")
+        };
+        let [ControlResponse::History(report)] = &responses[..] else { panic!("no report") };
+        report.result.clone()
+    };
+    let ahead = Selection::Ahead(Partition::WHOLE);
+    let QueryResult::Run(gap) = scan(&mut harness, cursor.unwrap().after, ahead.clone()) else {
+        panic!("a large record came early")
+    };
+    assert!(gap.records.is_empty() && gap.through < after && gap.next_bytes > 600_000, "{gap:?}");
+    assert!(scan(&mut harness, gap.through, ahead) == QueryResult::Run(gap));
+
+    let mut shown = Vec::new();
+    while shown.len() < 1501 {
+        let request = HistoryRequest::Changes(Start::Onward(cursor.unwrap()), Partition::WHOLE);
+        let HistoryAnswer::Changes(page) = ask(&mut harness, request) else { panic!("no page") };
+        cursor = Some(page.next);
+        shown.extend(page.transactions.iter().map(|it| it.keys[0].key.clone()));
+    }
+    let written = (0..1500).map(|number| script::key(&format!("a{number}")));
+    assert!(shown.into_iter().eq(written.chain([script::key("b")])));
     end_history(harness);
 }
 

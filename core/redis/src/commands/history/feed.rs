@@ -114,7 +114,7 @@ fn parse_time(text: &[u8]) -> Result<UnixMillis> {
     Ok(time.ok_or("ERR invalid time: write it as 2027-01-01T10:00:00Z, or in Unix milliseconds")?)
 }
 
-fn parse_partition(index: &[u8], count: &[u8]) -> Result<Partition> {
+pub fn parse_partition(index: &[u8], count: &[u8]) -> Result<Partition> {
     match (integer(index)?.try_into(), integer(count)?.try_into()) {
         (Ok(index), Ok(count @ 1..)) if index <= count => Ok(Partition { index, count }),
         _ => Err("ERR invalid part: number the N parts from 0 to N-1, or from 1 to N".into()),

@@ -1,0 +1,142 @@
+//! Mergers against shards that are only lists of records.
+
+use tallyport_model::{
+    Blob, ClusterId, Timestamp, codec,
+    history::{
+        Epoch, HistoryStatus, KeyChanges, QueryResult, Run, ShardQuery, ShardReport, Transaction,
+    },
+};
+
+use super::*;
+use crate::download::Queries;
+
+const PACE: Pace = Pace { took: Duration::ZERO, max_window: 8 << 20 };
+const WHOLE: Partition = Partition::WHOLE;
+
+struct Shards {
+    records: Vec<Vec<(Position, Vec<u8>)>>,
+    epoch: u64,
+    scans: usize,
+    records_sent: usize,
+}
+
+fn position(number: usize) -> Position {
+    Position { at: Timestamp(10_000 * number as u64), tag: 1 }
+}
+
+fn start() -> Cursor {
+    Cursor::new(ClusterId(1), Position::end_of(Timestamp(0)))
+}
+
+impl Shards {
+    /// Every transaction writes to the first shard, and to two others.
+    fn new(shards: usize, transactions: usize) -> Shards {
+        let mut records = vec![Vec::new(); shards];
+        for number in 1..=transactions {
+            for shard in [0, 1 + number % (shards - 1), 1 + (number + 1) % (shards - 1)] {
+                let key = Blob::new(&[shard as u8; 100]);
+                let keys = vec![KeyChanges { key, changes: Vec::new(), expiry: None, previous: 0 }];
+                let part = Transaction { position: position(number), time: 0, receipt: None, keys };
+                records[shard].push((part.position, codec::encode(&part)));
+            }
+        }
+        Shards { records, epoch: 7, scans: 0, records_sent: 0 }
+    }
+
+    fn answer(&mut self, asked: &Queries) -> Vec<ShardReport> {
+        let head = position(1 << 30);
+        let report = |(shard, query): (&tallyport_model::GroupId, &ShardQuery)| {
+            let &ShardQuery::Scan { after, max_bytes, .. } = query else { panic!("{query:?}") };
+            let all = &self.records[usize::from(shard.0)];
+            let (mut records, mut run) = (Vec::new(), Run { through: head, ..Run::default() });
+            for (position, record) in &all[all.partition_point(|it| it.0 <= after)..] {
+                if records.len() + record.len() > max_bytes as usize {
+                    (run.through, run.next_bytes) = (position.previous(), record.len() as u32);
+                    break;
+                }
+                codec::put_bytes(record, &mut records);
+                self.records_sent += 1;
+            }
+            self.scans += 1;
+            ShardReport {
+                status: HistoryStatus::default(),
+                result: QueryResult::Run(Run { records: Blob::new(&records), ..run }),
+                head: head.at,
+                epochs: vec![Epoch { id: self.epoch, through: head.at, seals: 1 }],
+            }
+        };
+        asked.iter().map(report).collect()
+    }
+
+    fn fill(&mut self, merger: &mut Merger) -> Result<(), merger::Diverged> {
+        let asked = merger.scans(false);
+        merger.receive(&asked, self.answer(&asked), PACE)
+    }
+
+    /// Checks that the merger gives so many whole transactions in order, and returns how many pages it took.
+    fn read(&mut self, merger: &mut Merger, transactions: usize) -> usize {
+        let (mut shown, mut pages) = (0, 0);
+        while shown < transactions {
+            assert!(merger.has_page() || self.fill(merger).is_ok());
+            assert!(merger.memory() < 2 * PACE.max_window);
+            for transaction in merger.page(None).unwrap().transactions {
+                shown += 1;
+                assert_eq!((transaction.position, transaction.keys.len()), (position(shown), 3));
+            }
+            pages += 1;
+        }
+        pages
+    }
+}
+
+#[test]
+fn each_record_is_sent_once_and_most_pages_need_few_shards_though_one_is_far_busier() {
+    let mut shards = Shards::new(500, 200_000);
+    let pages = shards.read(&mut Merger::new(start(), WHOLE, 500), 200_000);
+    assert_eq!(shards.records_sent, 3 * 200_000);
+    assert!(shards.scans < pages * 500 / 10, "{} scans for {pages} pages", shards.scans);
+}
+
+#[test]
+fn reports_that_come_twice_repeat_nothing() {
+    let (mut shards, mut merger) = (Shards::new(4, 5000), Merger::new(start(), WHOLE, 4));
+    let asked = merger.scans(false);
+    (0..2).for_each(|_| assert!(merger.receive(&asked, shards.answer(&asked), PACE).is_ok()));
+    shards.read(&mut merger, 5000);
+}
+
+#[test]
+fn a_stream_does_not_go_on_in_another_past() {
+    let (mut shards, mut merger) = (Shards::new(4, 5000), Merger::new(start(), WHOLE, 4));
+    assert!(shards.fill(&mut merger).is_ok());
+    while merger.has_page() {
+        merger.page(None).unwrap();
+    }
+    shards.epoch += 1;
+    assert!(shards.fill(&mut merger).is_err());
+}
+
+#[test]
+fn a_merger_serves_only_its_own_part_and_only_while_no_shard_splits() {
+    let has_page = |partition, shards| {
+        let (mut mergers, mut merger) = (Mergers::default(), Merger::new(start(), WHOLE, 4));
+        assert!(Shards::new(4, 10).fill(&mut merger).is_ok());
+        mergers.keep(merger, 1 << 20, Instant(0));
+        mergers.take(start(), partition, shards).has_page()
+    };
+    let half = Partition { index: 0, count: 2 };
+    assert_eq!([has_page(WHOLE, 4), has_page(half, 4), has_page(WHOLE, 5)], [true, false, false]);
+}
+
+#[test]
+fn mergers_stay_within_their_room_and_go_when_their_consumers_do() {
+    let mut mergers = Mergers::default();
+    for count in 1..50 {
+        let mut merger = Merger::new(start(), Partition { index: 0, count }, 4);
+        assert!(Shards::new(4, 5000).fill(&mut merger).is_ok());
+        mergers.keep(merger, 1 << 20, Instant(0));
+        assert!((1..=1 << 20).contains(&mergers.memory()));
+    }
+    mergers.expire(mergers.deadline().unwrap());
+    assert_eq!((mergers.memory(), mergers.deadline()), (0, None));
+}
