@@ -161,8 +161,6 @@ struct Shared {
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
     holds_lost_writes: AtomicBool,
-    /// See [`Disk::space_syncs`]. It is in microseconds.
-    sync_interval: AtomicUsize,
     sync_counts: Arc<tallyport_model::sync_clock::SyncCounts>,
     /// The run that is to be sealed when the disk closes.
     seal: std::sync::OnceLock<(LastRun, Option<RebootTicket>)>,
@@ -329,9 +327,10 @@ impl Disk {
         }
     }
 
-    /// From now on, the log begins a sync no sooner than this after it began the last one.
-    pub fn space_syncs(&self, interval: std::time::Duration) {
-        self.shared.sync_interval.store(interval.as_micros() as usize, Relaxed);
+    /// Says that a round of turns has ended, and that the next comes `interval` after it began. Unless that is
+    /// zero, the log syncs at the end of one round in so many.
+    pub fn end_round(&self, interval: std::time::Duration, rounds_per_sync: u32) {
+        self.shared.log.beat.end_round(interval, rounds_per_sync);
     }
 
     fn route(&self, requester: Requester, work: DiskOp, writes: &mut Vec<log::Job>) {

@@ -3,9 +3,11 @@
 //! Beside its entries each group has a [`Header`], and every write ends with a [`Trailer`] that
 //! counts it and sums up all the headers. Recovery uses them to prove that nothing is missing.
 
+mod beat;
 pub(crate) mod bound;
 mod continuity;
 mod files;
+mod pages;
 mod replay;
 mod scan;
 mod spacing;
@@ -43,6 +45,7 @@ pub(crate) struct Log {
     /// Held by a purge, which can take seconds. A fetch waits for it only in order to be sure of a failure.
     purging: RwLock<()>,
     pub backlog: bound::Backlog,
+    pub beat: beat::Beat,
     /// The seconds that each write and its sync have taken.
     pub sync_durations: Histogram,
 }
@@ -99,8 +102,8 @@ impl Log {
     fn new(store: raft_engine::Engine<files::Files>) -> Log {
         // From 32 microseconds to 17 seconds.
         let ceilings = (5..25).map(|power| f64::from(1 << power) / 1e6);
-        let (purging, backlog) = Default::default();
-        Log { store, purging, backlog, sync_durations: Histogram::new(ceilings) }
+        let (purging, backlog, beat) = Default::default();
+        Log { store, purging, backlog, beat, sync_durations: Histogram::new(ceilings) }
     }
 
     /// Reads about `max_bytes` from the start of `range`, or nothing if that has been discarded.

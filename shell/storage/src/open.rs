@@ -102,7 +102,6 @@ pub(crate) fn recover(
         Shared {
             untaken_history: Default::default(),
             set_aside_files: kept.len().into(),
-            sync_interval: Default::default(),
             holds_lost_writes: set_aside::is_any_diverged(&kept).into(),
             sync_counts,
             config: config.clone(),

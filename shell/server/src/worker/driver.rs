@@ -58,7 +58,6 @@ pub struct Driver {
 pub struct TurnTerms {
     /// If the thread has no other worker, its number and the time that it has spent on polling.
     pub own_thread: Option<(u16, Duration)>,
-    pub sync_interval: Duration,
 }
 
 /// All that a driver has besides the worker.
@@ -558,7 +557,6 @@ impl Dispatcher {
             self.send(frame);
         }
         if !self.for_disk.is_empty() {
-            self.node.disk.space_syncs(terms.sync_interval);
             self.node.disk.submit(self.for_disk.drain(..));
         }
         self.for_siblings.send();

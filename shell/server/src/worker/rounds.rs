@@ -15,7 +15,7 @@ use super::{
     crew::{Crew, GATHERER},
     driver::{Driver, TurnTerms},
     gathering::Gathering,
-    pacing::{FEW_PEERS, Pacer},
+    pacing::{FEW_PEERS, Pacer, ROUNDS_PER_SYNC},
     watchdog::TurnCounter,
 };
 use crate::{mailbox::await_any, peers::Plane, system};
@@ -88,6 +88,12 @@ impl<'a> Rounds<'a> {
             if turns == before {
                 break;
             }
+        }
+        let interval = self.pacer.interval_in_use();
+        if turns > 0 && (self.thread == GATHERER || !interval.is_zero()) {
+            let rounds =
+                if self.crew.is_gathered() { ROUNDS_PER_SYNC.0 } else { ROUNDS_PER_SYNC.1 };
+            node.disk.end_round(interval, rounds);
         }
         let now = node.now();
         for plane in &self.planes {
@@ -200,10 +206,7 @@ impl<'a> Rounds<'a> {
         if thread == GATHERER {
             crew.note_turn(seat, now);
         }
-        let terms = TurnTerms {
-            own_thread: is_alone.then(|| (thread, self.pacer.polling_time())),
-            sync_interval: self.pacer.sync_interval(),
-        };
+        let terms = TurnTerms { own_thread: is_alone.then(|| (thread, self.pacer.polling_time())) };
         self.pacer.count(driver.turn(terms, now));
         if thread == GATHERER {
             crew.note_turn_ended();

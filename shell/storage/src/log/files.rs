@@ -18,6 +18,7 @@ use std::{
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use super::pages::PageWriter;
 use crate::{
     Config, config::Access, error::DiskError, fs_util::sync_directory, notifier::Notifier,
     space::Space,
@@ -25,8 +26,7 @@ use crate::{
 
 /// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
 /// of its contents, by its own length up to this much. An idle node's files thus stay small.
-static ZEROS: [u8; 256 << 10] = [0; _];
-const PAGE_BYTES: usize = 4096;
+const MOST_ZEROS: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Files {
@@ -63,6 +63,7 @@ pub(crate) struct Cursor {
     allocated: u64,
     /// Whether the file is full, and has been cut at `length`.
     is_cut: bool,
+    pages: PageWriter,
 }
 
 /// A trim period lasts until this fraction of the log's budget has been written.
@@ -151,17 +152,16 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { log, offset: 0, length: 0, allocated: 0, is_cut: false })
+        let pages = PageWriter::default();
+        Ok(Cursor { log, offset: 0, length: 0, allocated: 0, is_cut: false, pages })
     }
 
     fn new_writer(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor {
-            length: log.file.metadata()?.len(),
-            log,
-            offset: 0,
-            allocated: 0,
-            is_cut: false,
-        })
+        let pages = match self.access {
+            Access::ReadOnly => PageWriter::default(),
+            Access::ReadWrite => PageWriter::open(&log.path),
+        };
+        Ok(Cursor { length: log.file.metadata()?.len(), pages, ..self.new_reader(log)? })
     }
 }
 
@@ -194,14 +194,6 @@ impl Handle for LogFile {
     }
 }
 
-impl LogFile {
-    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.is_dirty.store(true, Relaxed);
-        self.files
-            .change(|| self.files.space.with_retries(|| self.file.write_all_at(bytes, offset)))
-    }
-}
-
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let LogFile { file, path, files, .. } = &*self.log;
@@ -215,43 +207,26 @@ impl Read for Cursor {
     }
 }
 
-impl Cursor {
-    /// A recycled file has left the page cache, and to change part of one of its pages the kernel
-    /// first reads that page. The log would then queue for the device behind every cache miss. So
-    /// the first write to enter a page fills the rest of it with zeros.
-    fn write_whole_pages(&self, bytes: &[u8]) -> io::Result<()> {
-        let end = self.offset + bytes.len() as u64;
-        let in_last_page = (end % PAGE_BYTES as u64) as usize;
-        let page_start = end - in_last_page as u64;
-        let is_new_page = (1..=bytes.len()).contains(&in_last_page);
-        if !is_new_page || page_start + PAGE_BYTES as u64 > self.length {
-            return self.log.write_at(bytes, self.offset);
-        }
-        let (body, tail) = bytes.split_at(bytes.len() - in_last_page);
-        let mut page = [0; PAGE_BYTES];
-        page[..tail.len()].copy_from_slice(tail);
-        self.log.write_at(body, self.offset)?;
-        self.log.write_at(&page, page_start)
-    }
-}
-
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.is_cut = false;
-        self.write_whole_pages(bytes)?;
-        self.offset += bytes.len() as u64;
-        if self.offset >= self.log.files.full_length {
-            // raft-engine will cut the file here and sync it again. Now this write's sync does for both.
-            if self.offset < self.length {
-                self.log.truncate(self.offset as usize)?;
-            }
-            (self.length, self.is_cut) = (self.offset, true);
-        } else if self.offset > self.length {
-            let room = self.allocated.saturating_sub(self.offset);
-            let ahead = room.min(self.offset).min(ZEROS.len() as u64);
-            self.log.write_at(&ZEROS[..ahead as usize], self.offset)?;
-            self.length = self.offset + ahead;
+        let Cursor { log, pages, offset, length, allocated, is_cut } = self;
+        let (LogFile { file, files, .. }, end) = (&**log, *offset + bytes.len() as u64);
+        // raft-engine will cut a full file here and sync it again. Now this write's sync does for both.
+        let is_full = end >= files.full_length;
+        let most = if is_full { end } else { end.max(*allocated).max(*length) };
+        let zeros = if end > *length { (most - end).min(end).min(MOST_ZEROS) } else { 0 };
+        log.is_dirty.store(true, Relaxed);
+        *is_cut = false;
+        files.change(|| {
+            let write = || pages.write(file, *offset, bytes, zeros as usize);
+            *length = files.space.with_retries(write)?.max(*length);
+            Ok(())
+        })?;
+        // mutant: log_padding_is_cut
+        if *length > most {
+            log.truncate(most as usize)?;
         }
+        (*offset, *length, *is_cut) = (end, end.max(*length).min(most), is_full);
         Ok(bytes.len())
     }
 
@@ -289,7 +264,7 @@ mod tests {
     use tallyport_model::disk::{DiskEvent, DiskRequest};
 
     use super::*;
-    use crate::Disk;
+    use crate::{Disk, log::pages::PAGE_BYTES};
 
     #[test]
     #[cfg_attr(not(target_os = "linux"), ignore = "it relies on how Linux treats files")]
@@ -310,6 +285,25 @@ mod tests {
             end += length;
             expected[end..end.next_multiple_of(PAGE_BYTES)].fill(0);
             assert!(fs::read(&path).unwrap() == expected, "after write {byte}");
+        }
+    }
+
+    /// raft-engine would close the file with them, and take them for damage at the next start.
+    #[test]
+    fn no_zeros_are_left_beyond_what_was_allocated() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let crate::Shared { space, notifier, .. } = &*disk.shared;
+        let files = Files::new(&config, space.clone(), notifier.clone(), Access::ReadWrite);
+        let path = dir.path().join("file");
+        let mut writer = files.new_writer(files.create(&path).unwrap().into()).unwrap();
+        for (allocated, written, length) in
+            [(9000, 100, PAGE_BYTES), (9000, 5000, 9000), (9999, 4899, 9999)]
+        {
+            writer.allocate(0, allocated).unwrap();
+            writer.write_all(&vec![1; written]).unwrap();
+            assert_eq!(fs::metadata(&path).unwrap().len(), length as u64);
         }
     }
 

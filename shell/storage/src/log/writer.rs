@@ -4,7 +4,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -32,6 +31,7 @@ const WRITE_DIVISOR: u64 = 128;
 /// large entry would make all of the others wait for one more slow sync.
 const SLOW_WRITE: Duration = Duration::from_millis(100);
 const SLOW_WRITE_DIVISOR: u64 = 16;
+const USUAL_HEADER_BYTES: usize = 160;
 /// How many of the latest trim periods keep their entries.
 const TRIM_PERIODS_KEPT: usize = 4;
 
@@ -47,6 +47,8 @@ pub(crate) struct Writer {
     trailer: Trailer,
     stamper: Stamper,
     headers: BTreeMap<GroupId, Header>,
+    /// The groups whose headers the next write must repeat, perhaps several times each.
+    changed: Vec<GroupId>,
     /// Each owner's part of the trailer's digest.
     digests: HashMap<u64, u64>,
     budget: u64,
@@ -70,6 +72,7 @@ impl Writer {
             trailer: Trailer { sync_seq, digest: 0 },
             stamper: Stamper::default(),
             headers: BTreeMap::new(),
+            changed: Vec::new(),
             digests: HashMap::default(),
             budget,
             was_last_write_slow: false,
@@ -144,9 +147,10 @@ impl Writer {
                     MaintenanceTask::Trim(self.end_trim_period(shared.log.size())),
                 );
             }
-            let (ended, asked) = (Instant::now(), shared.sync_interval.load(Relaxed));
-            let asked = Duration::from_micros(asked as u64).checked_sub(ended - began);
-            if let Some(pause) = spacing.pause_after(appends, began, ended).max(asked) {
+            let pause = spacing.pause_after(appends, began, Instant::now());
+            if !shared.log.beat.wait(began)
+                && let Some(pause) = pause
+            {
                 std::thread::sleep(pause);
             }
         }
@@ -181,7 +185,7 @@ impl Writer {
             }
         }
         // A numbered write that has no job would make the log look damaged.
-        if self.batch.is_empty() {
+        if self.batch.is_empty() && self.changed.is_empty() {
             self.trailer.sync_seq -= 1;
             return Ok(());
         }
@@ -206,8 +210,9 @@ impl Writer {
         evidence.advance(self.trailer.sync_seq).map_err(failed)
     }
 
-    /// Adds the trailer to the batch, and writes and syncs it.
+    /// Adds the headers and the trailer to the batch, and writes and syncs it.
     pub(super) fn commit(&mut self, log: &Log, notifier: &Notifier) -> Result<(), DiskError> {
+        self.stage_headers()?;
         self.batch.put(NODE, self.secret.into(), self.trailer.encode())?;
         // mutant: failed_sync
         self.written_this_period += log.store.write(&mut self.batch, true)? as u64;
@@ -274,8 +279,22 @@ impl Writer {
             let entries: Vec<_> = append.entries.into_iter().map(Stored::from_entry).collect();
             self.batch.add_entries::<Stored>(owner, &entries)?;
         }
-        let header = codec::encode(header);
-        self.stage_record(owner, header)
+        self.changed.push(group);
+        Ok(())
+    }
+
+    /// A group's header is written once, however many of its appends the write has.
+    fn stage_headers(&mut self) -> Result<(), DiskError> {
+        self.changed.sort_unstable();
+        self.changed.dedup();
+        while let Some(group) = self.changed.pop() {
+            if let Some(header) = self.headers.get(&group) {
+                let mut encoded = Vec::with_capacity(USUAL_HEADER_BYTES);
+                codec::encode_into(header, &mut encoded);
+                self.stage_record(group.0.into(), encoded)?;
+            }
+        }
+        Ok(())
     }
 
     fn stage_record(&mut self, owner: u64, record: Vec<u8>) -> Result<(), DiskError> {
