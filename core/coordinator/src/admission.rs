@@ -48,7 +48,10 @@ pub use self::{
     queue::{Waiter, Who},
     worker_permit::LinkWait,
 };
-use crate::Tuning;
+use crate::{
+    Tuning,
+    limits::{EXTRA_TIME_WHEN_LATE, LATE_REPLIES},
+};
 
 /// A request of low priority takes every wait for this many times as long, so it has given way
 /// almost wholly before any other request must wait.
@@ -90,6 +93,9 @@ pub struct Admission {
     pausing: Vec<(Instant, GateId, u32)>,
     /// A reply that takes this many microseconds is overdue.
     overdue_micros: u32,
+    /// How many replies have used half of that since then, and until when many are taken to be so late.
+    late_replies: (u32, Instant),
+    late_until: Instant,
     /// How many clients are connected to this worker.
     pub connections: usize,
     /// Changes with each request that waits, to choose evenly among gates that are equally full.
@@ -107,6 +113,8 @@ impl Admission {
             demand: Demand::default(),
             pausing: Vec::new(),
             overdue_micros: micros(tuning.resend_timeout),
+            late_replies: Default::default(),
+            late_until: Instant(0),
             connections: 0,
             tie_breaker: 0,
         };
@@ -283,9 +291,28 @@ impl Admission {
             pressure = pressure.max(lateness.min(MAX_LATE_PRESSURE));
         }
         gate.window.adjust(pressure, replies.count, &self.bounds[class as usize], now);
+        if !replies.was_locked && replies.micros >= micros(tuning.resend_timeout) / 2 {
+            self.note_late_reply(tuning, now);
+        }
         if replies.permits > 0 {
             self.complete(id, (replies.permits, 1), replies.micros, tuning, now);
         }
+    }
+
+    fn note_late_reply(&mut self, tuning: &Tuning, now: Instant) {
+        let (count, since) = self.late_replies;
+        self.late_replies =
+            if now - since < tuning.deadline / 2 { (count + 1, since) } else { (1, now) };
+        if self.late_replies.0 >= LATE_REPLIES {
+            self.late_until = now + tuning.deadline;
+        }
+    }
+
+    /// How much longer a reply is awaited before its work is done again, because others have been late.
+    pub fn extra_time(&self, tuning: &Tuning, now: Instant) -> Duration {
+        // mutant: late_replies_are_awaited
+        let share = if now < self.late_until { EXTRA_TIME_WHEN_LATE } else { 0.0 };
+        tuning.resend_timeout.mul_f32(share)
     }
 
     /// Gives back so many permits of one cost, whose work was done in so many microseconds.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tallyport_model::Threshold;
+use tallyport_model::{Pressure, Threshold};
 
 // Requests, and their copies.
 
@@ -19,6 +19,8 @@ pub const MAX_INITIAL_SCALE: f32 = 4.0;
 /// A worker whose queue is overloaded reports this fraction of its pressure, or that one for a backlog.
 pub const FLOOD_DIVISOR: u16 = 2;
 pub const BACKLOG_DIVISOR: u16 = 3;
+/// From this pressure on, a worker whose queue is overloaded takes itself for the cause.
+pub const FULL_PRESSURE: Pressure = Pressure(50);
 /// No request weighs more than this at a gate. It would go alone, and earn the longest pause, anyway.
 pub const MAX_PERMIT_COST: usize = 256 << 20;
 /// The table of IDs has at least this many places for each ID, so that a free one is seldom far off.
@@ -100,6 +102,10 @@ pub const DEMAND_TTL: Duration = Duration::from_secs(10);
 /// long.
 pub const SLOW_LEADER_FACTOR: u32 = 3;
 pub const SLOW_LEADER_TTL: Duration = Duration::from_secs(5);
+/// Once so many replies in a second have used half of their time, the others are more likely late than lost.
+/// They are then given this fraction of that time more, which ends before their intents are pushed.
+pub const LATE_REPLIES: u32 = 4;
+pub const EXTRA_TIME_WHEN_LATE: f32 = 0.8;
 /// A leader that takes this long to answer a ping has been in a long turn.
 pub const LATE_ANSWER: Duration = Duration::from_millis(100);
 /// Up to this many silent shards, about what one node leads, are pinged at the full pace.

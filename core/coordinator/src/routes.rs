@@ -34,6 +34,8 @@ pub struct Routes {
     pub slots: SlotMap,
     /// How much longer than usual any shard's reply is awaited, because the whole cluster is late.
     pub grace: Duration,
+    /// The least by which work is sent again later than usual, because this worker's replies have been late.
+    pub extra_time: Duration,
     routes: Vec<Route>,
     troubles: Vec<Trouble>,
     epoch: Epoch,
@@ -270,8 +272,8 @@ impl Routes {
     /// Whether the message has waited longer than this shard's leader should need.
     #[inline(never)]
     pub fn is_overdue(&self, shard: GroupId, sent: Sent, timeout: Duration, now: Instant) -> bool {
-        now - sent.at
-            >= self.troubles[usize::from(shard.0)].scaled_timeout(timeout, now) + self.grace
+        let usual = self.troubles[usize::from(shard.0)].scaled_timeout(timeout, now);
+        now - sent.at >= (usual + self.grace).max(timeout + self.extra_time)
     }
 
     /// When it was first and last pinged, if it has not answered since.

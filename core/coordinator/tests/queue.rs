@@ -53,6 +53,8 @@ struct Rig {
     replies: BTreeMap<(u64, usize), (Address, ToCoordinator, Pressure)>,
     /// How many reads the shards have been sent.
     sent: usize,
+    /// How many have been sent again.
+    repeated: usize,
     asked: Vec<Asked>,
     links: LinkWait,
 }
@@ -68,8 +70,8 @@ impl Rig {
             (0_i64..).map(Blob::from).find(|key| slots.owner_of_key(key) == shard).unwrap()
         };
         let (keys, manners) = (slots.shards().map(key_of).collect(), vec![manner; shards.into()]);
-        let (millis, replies, sent, asked, links) = Default::default();
-        Rig { coordinator, clock, millis, keys, manners, replies, sent, asked, links }
+        let (millis, replies, sent, repeated, asked, links) = Default::default();
+        Rig { coordinator, clock, millis, keys, manners, replies, sent, repeated, asked, links }
     }
 
     fn read(&mut self, shard: usize, is_low: bool) {
@@ -139,6 +141,7 @@ impl Rig {
                         &mut self.clock,
                     );
                 }
+                ToShard::Read { .. } => self.repeated += 1,
                 _ => {}
             }
         }
@@ -185,6 +188,18 @@ fn long_and_uneven_round_trips_make_nobody_wait() {
         waiting += if rig.millis >= 3000 { rig.waiting() } else { 0 };
     });
     assert_eq!(waiting, 0);
+}
+
+#[test]
+fn while_many_replies_are_late_a_read_is_sent_again_later() {
+    for (usual, expected) in [(20, 1), (300, 0)] {
+        let mut rig = Rig::new(1, Manner(usual, 0), Tuning::default());
+        rig.run(1000, |rig| (0..u64::from(rig.millis % 50 == 0)).for_each(|_| rig.read(0, false)));
+        rig.manners[0].0 = 800;
+        rig.read(0, false);
+        rig.run(850, |_| {});
+        assert_eq!(rig.repeated, expected);
+    }
 }
 
 #[test]

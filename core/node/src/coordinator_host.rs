@@ -142,7 +142,7 @@ impl CoordinatorHost {
     #[inline]
     pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
         // Whether a request is refused unheard depends on every one before it.
-        if self.coordinator.is_shedding() || !is_plain(&request) {
+        if self.coordinator.is_refusing_many(router.now()) || !is_plain(&request) {
             return self.submit_other(ticket, request, router);
         }
         self.arrivals.push((ticket, request, router.now()));

@@ -242,6 +242,12 @@ impl Worker {
     }
 
     /// Whether it is worth asking [`Worker::refuses`] about new requests.
+    #[inline]
+    pub fn is_refusing_many(&self, now: Instant) -> bool {
+        self.ctx.coordinator_host.coordinator.is_refusing_many(now)
+    }
+
+    /// Whether its queue is overloaded.
     pub fn is_shedding(&self) -> bool {
         self.ctx.coordinator_host.coordinator.is_shedding()
     }

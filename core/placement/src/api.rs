@@ -197,8 +197,8 @@ pub struct Tuning {
     pub bandwidth_test_bytes: usize,
     /// A node that logs this many bytes a second is expected to be slow now and then, while it compacts.
     pub heavy_log_rate: u32,
-    /// From this many bytes a second on, a long sync says nothing against a disk, and a leader that has left
-    /// its node stays away for minutes.
+    /// From this many bytes a second on, a leader's log may lag while its followers commit for it, and a
+    /// leader that has left its node stays away for some seconds.
     pub bulk_log_rate: u32,
     /// How many shards `init` gives each worker thread to lead.
     pub shards_per_worker: usize,

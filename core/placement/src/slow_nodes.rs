@@ -53,6 +53,8 @@ pub const ACTIVE_LOG_RATE: u32 = 4096;
 /// Among more than so many nodes, any node has work only if it logs that many. Small nodes that share
 /// machines would otherwise spend more on pings than on requests.
 const LARGE_CLUSTER: (usize, u32) = (64, 256 << 10);
+/// Fewer other neighbours than this do not show what delays are common.
+const ENOUGH_TO_COMPARE: usize = 4;
 /// A node watches this many neighbours of its own choice, and as many again at their request.
 const WATCHED: usize = 6;
 /// What a node said in a suspicion report is believed for this long.
@@ -83,7 +85,6 @@ pub struct SlowNodeDetector {
     rng: Rng,
     bandwidth_test: BandwidthTest,
     heavy_log_rate: u32,
-    bulk_log_rate: u32,
     map: Option<Arc<ShardMap>>,
     /// The nodes that this one has chosen to watch.
     chosen: Vec<NodeId>,
@@ -164,7 +165,6 @@ impl SlowNodeDetector {
             rng: Rng::with_seed(seed),
             bandwidth_test: BandwidthTest::new(tuning.bandwidth_test_bytes),
             heavy_log_rate: tuning.heavy_log_rate,
-            bulk_log_rate: tuning.bulk_log_rate,
             map: None,
             chosen: Vec::new(),
             peers: BTreeMap::new(),
@@ -289,14 +289,18 @@ impl SlowNodeDetector {
         self.map.as_ref().is_some_and(|map| map.members.len() > LARGE_CLUSTER.0)
     }
 
-    /// The delay that says nothing against a neighbour. Small nodes that share busy machines are late
-    /// in turn, although most are prompt in any one period.
-    fn chance_delay(&self, node: NodeId) -> Duration {
+    /// The delay of this kind that says nothing against a neighbour. Nodes whose hosts take their cores
+    /// pause in turn, although most are prompt in any one period. Small ones that share machines are late
+    /// in every way.
+    fn chance_delay(&self, node: NodeId, cause: Cause) -> Duration {
         let others = self.peers.iter().filter(|&(&other, peer)| peer.watched && other != node);
-        match self.is_cluster_large() {
-            true => lateness::common_delay(others.map(|(_, peer)| &peer.history)).max(self.grace),
-            false => self.grace,
+        let may_be_common = matches!(cause, Cause::Pauses | Cause::Jitter)
+            && others.clone().count() >= ENOUGH_TO_COMPARE;
+        // mutant: common_pauses_are_not_slow
+        if may_be_common || self.is_cluster_large() {
+            return lateness::common_delay(others.map(|(_, peer)| &peer.history)).max(self.grace);
         }
+        self.grace
     }
 
     fn has_work(&self, metrics: NodeMetrics) -> bool {
@@ -367,11 +371,14 @@ impl SlowNodeDetector {
             let peer = self.peers.get_mut(&node).expect("findings are about peers");
             let was_suspected = peer.history.suspicion().is_some();
             peer.history.record(sample, finding, self.padded, now);
-            if metrics.log_rate.max(sample.log_rate()) >= self.heavy_log_rate {
+            let is_heavy = metrics.log_rate.max(sample.log_rate()) >= self.heavy_log_rate;
+            if is_heavy {
                 peer.sync_spells.record(sample.sync(), now);
                 peer.delay_spells.record(sample.worst_delay(), now);
             }
-            peer.history.update_suspicion(peer.says_slow.is_some(), may_suspect_more);
+            // mutant: heavy_disk_gets_time
+            let may_begin = may_suspect_more && !(is_heavy && peer.history.may_be_compacting());
+            peer.history.update_suspicion(peer.says_slow.is_some(), may_begin);
             // A slow node's measurements say more about itself than about its neighbours.
             if self.slow_state.slowness().is_some() {
                 peer.history.withhold_suspicion();
@@ -422,8 +429,6 @@ impl SlowNodeDetector {
                 Some((node, peer.sample?.at(self.distances[&peer.zone].min(peer.sample?.quickest))))
             })
             .collect();
-        let rates = samples.iter().map(|(_, sample)| sample.log_rate());
-        let most_logged = rates.fold(own_metrics.log_rate, u32::max);
         let judge = |&(node, sample): &(NodeId, Sample)| {
             let others = samples.iter().filter(|(other, _)| *other != node);
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
@@ -434,14 +439,14 @@ impl SlowNodeDetector {
             };
             // In a late cluster some neighbour is always far later than the rest, by chance.
             let stands_out = |it: &Slowness| match it.cause {
-                // mutant: bulk_disk_not_slow
-                Cause::Disk if most_logged >= self.bulk_log_rate => false,
                 // mutant: disks_slow_in_turn
                 Cause::Disk => it.measured.get() > 2 * common(|peer| &peer.sync_spells),
                 Cause::Loss => self.grace < PERIOD / 2,
                 _ => {
                     it.measured.get()
-                        > 2 * self.chance_delay(node).max(common(|peer| &peer.delay_spells))
+                        > 2 * self
+                            .chance_delay(node, it.cause)
+                            .max(common(|peer| &peer.delay_spells))
                 }
             };
             (node, sample, finding.filter(stands_out))

@@ -10,7 +10,7 @@ use std::{
     hash::{BuildHasher, Hasher},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU32, Ordering::Relaxed},
     },
 };
 
@@ -85,14 +85,12 @@ impl Marks {
 pub struct RefusalMarks {
     workers: usize,
     buckets: OnceLock<Box<[Bucket]>>,
-    /// The second by which all of them will have expired.
-    expiry: AtomicU64,
 }
 
 impl RefusalMarks {
     /// For a node that has so many workers.
     pub fn new(workers: u16) -> RefusalMarks {
-        RefusalMarks { workers: workers.into(), buckets: OnceLock::new(), expiry: 0.into() }
+        RefusalMarks { workers: workers.into(), buckets: OnceLock::new() }
     }
 }
 
@@ -111,11 +109,6 @@ impl ResendDetector {
         ResendDetector { marks, refused: 0, resent: 0, halved_in: 0 }
     }
 
-    /// Whether the node has refused anything lately.
-    pub fn expects_resends(&self, now: Instant) -> bool {
-        second_of(now) < self.marks.expiry.load(Relaxed)
-    }
-
     /// Begins to bring a command's marks into the processor's cache, where they seldom are.
     #[inline]
     pub(crate) fn prefetch(&self, command: Fingerprint) {
@@ -126,10 +119,7 @@ impl ResendDetector {
 
     /// A client is being told that this command was refused.
     pub(crate) fn note_refusal(&mut self, command: Fingerprint, now: Instant) {
-        let (RefusalMarks { workers, buckets, expiry }, second) = (&*self.marks, second_of(now));
-        if expiry.load(Relaxed) < second + u64::from(MARK_SECONDS) {
-            expiry.store(second + u64::from(MARK_SECONDS), Relaxed);
-        }
+        let (RefusalMarks { workers, buckets }, second) = (&*self.marks, second_of(now));
         let halvings =
             second.saturating_sub(std::mem::replace(&mut self.halved_in, second)).min(63);
         self.refused = (self.refused >> halvings) + u64::from(command.has_id());

@@ -18,6 +18,8 @@ mod node_loss;
 #[cfg(test)]
 mod one_queue;
 mod scenario;
+#[cfg(test)]
+mod stolen_cores;
 mod traffic;
 mod usage;
 #[cfg(test)]

@@ -103,12 +103,11 @@ impl<S: Stream> Clients<S> {
             self.note_time(began);
             worker.catch_up_clock(began);
             self.time = host.latest_time(worker, began);
-            let expects_resends = self.resends.expects_resends(now);
             let mut left = CALLS_PER_CHECK;
             while left > 0 && self.may_have_calls() {
                 left -= 1;
                 self.room_for_steps = worker.room_for_steps();
-                let is_shedding = expects_resends || worker.is_shedding();
+                let is_shedding = worker.is_refusing_many(now);
                 let mut refuses = |keys: &[&[u8]], is_read, is_resent| match is_resent {
                     true => worker.refuses_resent(keys, is_read, now),
                     false => worker.refuses(keys, is_read, !intake.is_behind(), now),
@@ -120,7 +119,7 @@ impl<S: Stream> Clients<S> {
                     true => self.route(ticket, call, worker, host, now),
                     false => self.route_other(ticket, call, worker, host, now),
                 };
-                // While requests are being shed, each must be judged before it is compiled.
+                // While many requests are being shed, each must be judged before it is compiled.
                 if is_request && !is_shedding {
                     let mut start = |origin: Origin, request| {
                         match host.start(Call::Request(request), origin, worker, now) {

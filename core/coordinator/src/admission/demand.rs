@@ -1,8 +1,9 @@
 //! Whether queues have formed because more is being asked, or because less is being served.
 //!
 //! A surge may go on for any time, so its excess is best refused at once. But when a host takes a core
-//! away for a moment, the demand is what the cluster has been serving all along. That backlog will clear
-//! by itself, and refusing it would only bring it back as resends. So will the backlog of a lost leader.
+//! away, the demand is what the cluster has been serving all along. That backlog will clear by itself or
+//! when leaders move, and refusing it would only bring it back as resends. So a request that may have been
+//! refused before is never taken for the beginning of a surge.
 
 use std::time::Duration;
 
@@ -10,34 +11,52 @@ use tallyport_model::Instant;
 
 /// The rate of service is an average over about this many seconds.
 const RATE_SECONDS: f32 = 3.0;
-/// A surge is demand beyond this multiple of that rate, by what is served in so many seconds. A worker
-/// that has stalled for no longer than that reads its own backlog without taking it for one.
+/// In an overload, the *usual* rate takes this long to follow that down. What is served then says
+/// nothing about the demand.
+const USUAL_SECONDS: f32 = 60.0;
+/// A surge is demand beyond this multiple of the usual rate, by what is served in so many seconds.
 const MARGIN: f32 = 1.25;
 const BURST_SECONDS: f32 = 0.2;
-/// A surge counts until no queue has been overloaded for this long.
+/// A worker that has not looked for this long has stalled. What it has missed meanwhile, and what it has
+/// refused, is no surge when it comes, unless that is much later than so many seconds.
+const STALL: Duration = Duration::from_millis(40);
+const EXPECTED_SECONDS: f32 = 1.0;
+/// *Many* are refused if that is this share of those that are served, over about so many seconds.
+const MANY: f32 = 0.5;
+const REFUSAL_SECONDS: f32 = 0.1;
+/// A surge counts until many have not been refused for this long.
 const MEMORY: Duration = Duration::from_secs(2);
 /// A low rate varies by chance, so links are blamed on a surge only if it has so many requests more.
 const CHANCE_REQUESTS: f32 = 12.0;
-/// How long a backlog is given to clear.
+/// How long the backlog of a lost leader is given to clear.
 const RECOVERY_TIME: Duration = Duration::from_secs(6);
 /// Requests that were refused before may have one in so many turns. They may save up those of a second,
 /// since they come back in bunches, and always so many.
 const TURNS_PER_RESEND: f32 = 4.0;
 const LEAST_SAVED_TURNS: f32 = 16.0;
 
-/// How many requests have come since the start, and how many have been served.
+/// How many requests have been served since the start, how many refused, and how many are under way or wait.
 #[derive(Clone, Copy, Default)]
 pub struct Totals {
-    pub offered: u64,
     pub served: u64,
+    pub refused: u64,
+    pub in_flight: usize,
 }
 
 #[derive(Default)]
 pub struct Demand {
     counted: (Totals, Instant),
     rate: f32,
+    usual: f32,
     /// How many requests have lately come beyond the margin.
     excess: f32,
+    /// How many more are expected, because the worker has stalled or has refused them.
+    expected: f32,
+    /// By how many the recent refusals exceed their share of those that were served.
+    refusals: f32,
+    /// How many have lately been known to come back.
+    resends: f32,
+    refusing_many_until: Instant,
     surging_until: Instant,
     /// The same two, with an allowance for chance.
     clear_excess: f32,
@@ -51,10 +70,31 @@ impl Demand {
     pub fn advance(&mut self, totals: Totals, is_overloaded: bool, now: Instant) {
         let (before, then) = std::mem::replace(&mut self.counted, (totals, now));
         let seconds = (now - then).as_secs_f32();
-        let offered = totals.offered.saturating_sub(before.offered) as f32;
-        let (served, burst) = ((totals.served - before.served) as f32, self.rate * BURST_SECONDS);
-        self.excess = (self.excess + offered - MARGIN * self.rate * seconds).max(0.0);
-        if self.excess > burst || is_overloaded && self.is_surging(now) {
+        let (served, burst) = ((totals.served - before.served) as f32, self.usual * BURST_SECONDS);
+        let refused = (totals.refused - before.refused) as f32;
+        let offered = served + refused + totals.in_flight as f32 - before.in_flight as f32;
+
+        self.expected *= EXPECTED_SECONDS / (EXPECTED_SECONDS + seconds);
+        // mutant: resends_are_no_surge
+        self.expected += refused;
+        // mutant: own_stall_is_no_surge
+        if now - then >= STALL && before.in_flight > 0 {
+            self.expected += MARGIN * self.usual * seconds.min(EXPECTED_SECONDS);
+        }
+        let beyond = offered - MARGIN * self.usual * seconds;
+        let excused = beyond.clamp(0.0, self.expected);
+        self.expected -= excused;
+        self.excess = (self.excess + beyond - excused).max(0.0);
+
+        let kept = REFUSAL_SECONDS / (REFUSAL_SECONDS + seconds);
+        self.refusals = self.refusals * kept + refused - MANY * served;
+        self.resends *= kept;
+        let refuses_many = refused > 0.0 && self.refusals > 0.0;
+        if refuses_many {
+            self.refusing_many_until = now + MEMORY + MEMORY / 2;
+        }
+        let goes_on = refuses_many && self.refusals > self.resends && self.is_surging(now);
+        if self.excess > burst || goes_on {
             (self.excess, self.surging_until) = (self.excess.min(burst), now + MEMORY);
         }
         let (usual, most) = (MARGIN * self.rate + 2.0 * self.rate.sqrt(), burst + CHANCE_REQUESTS);
@@ -66,10 +106,13 @@ impl Demand {
         // mutant: resends_get_turns
         self.turns_for_resends = (self.turns_for_resends + served / TURNS_PER_RESEND).min(saved);
         self.rate = (self.rate * RATE_SECONDS + served) / (RATE_SECONDS + seconds);
+        // mutant: shortfall_is_no_surge
+        let memory = if is_overloaded { USUAL_SECONDS } else { 0.0 };
+        self.usual = self.rate.max(self.usual * memory / (memory + seconds).max(f32::EPSILON));
     }
 
     /// Any demand is a surge until something has been served.
-    fn is_surging(&self, now: Instant) -> bool {
+    pub fn is_surging(&self, now: Instant) -> bool {
         now < self.surging_until || self.rate == 0.0
     }
 
@@ -92,10 +135,19 @@ impl Demand {
         is_news
     }
 
-    /// Whether the overload that began then, if any did, is a backlog that still has time to clear.
-    pub fn is_backlog(&self, overloaded_since: Option<Instant>, now: Instant) -> bool {
-        let is_recent = overloaded_since.is_some_and(|since| now - since < RECOVERY_TIME);
-        now < self.recovery_ends || is_recent && !self.is_surging(now)
+    /// Whether those who wait are a backlog, which is worth waiting out.
+    pub fn is_backlog(&self, is_overloaded: bool, now: Instant) -> bool {
+        now < self.recovery_ends || is_overloaded && !self.is_surging(now)
+    }
+
+    /// Whether many have been refused so lately that they may still come back.
+    #[inline]
+    pub fn is_refusing_many(&self, now: Instant) -> bool {
+        now < self.refusing_many_until
+    }
+
+    pub fn note_resend(&mut self) {
+        self.resends += 1.0;
     }
 
     pub fn take_turn_for_resend(&mut self) -> bool {
@@ -109,27 +161,45 @@ impl Demand {
 mod tests {
     use super::*;
 
-    /// After a calm of 100 requests in each 10 ms, so many are offered and served in each further 10 ms.
-    /// Returns the number of those in which there was a surge.
-    fn surging_steps(steps: &[(u64, u64)]) -> usize {
-        let (mut demand, mut totals, mut now) = (Demand::default(), Totals::default(), Instant(0));
-        let surges = [(100, 100); 2000].iter().chain(steps).map(|&(offered, served)| {
-            totals = Totals { offered: totals.offered + offered, served: totals.served + served };
-            now = now + Duration::from_millis(10);
-            demand.advance(totals, offered > served, now);
-            demand.is_surging(now)
+    /// After a calm of 100 requests in each 10 ms, each step takes so many milliseconds, in which so many
+    /// are offered, served and refused. Returns how many steps were in a surge, and how many refused many.
+    fn judge(steps: &[(u64, usize, u64, u64)]) -> (usize, usize) {
+        let (mut demand, mut now) = (Demand::default(), Instant(0));
+        let mut totals = Totals { in_flight: 50, ..Totals::default() };
+        let all = [(10, 100, 100, 0); 2000].iter().chain(steps);
+        let verdicts = all.map(|&(millis, offered, served, refused)| {
+            totals.in_flight = totals.in_flight + offered - (served + refused) as usize;
+            (totals.served, totals.refused) = (totals.served + served, totals.refused + refused);
+            now = now + Duration::from_millis(millis);
+            demand.advance(totals, totals.in_flight > 500, now);
+            (usize::from(demand.is_surging(now)), usize::from(demand.is_refusing_many(now)))
         });
-        surges.skip(2000).filter(|&it| it).count()
+        verdicts.skip(2000).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
     }
 
     #[test]
     fn a_stall_here_or_elsewhere_is_no_surge() {
-        assert_eq!(surging_steps(&[(100, 0); 50]), 0);
-        assert_eq!(surging_steps(&[[(0, 0); 15], [(200, 150); 15]].concat()), 0);
+        assert_eq!(judge(&[(10, 100, 0, 0); 50]), (0, 0));
+        assert_eq!(judge(&[[(10, 0, 0, 0); 15], [(10, 200, 150, 0); 15]].concat()), (0, 0));
+        assert_eq!(judge(&[&[(600, 0, 0, 0)], &[(10, 700, 150, 0); 10][..]].concat()), (0, 0));
+    }
+
+    #[test]
+    fn a_lasting_shortfall_is_no_surge() {
+        assert_eq!(judge(&[(10, 100, 60, 0); 1000]), (0, 0));
+    }
+
+    #[test]
+    fn the_resends_of_a_backlog_are_no_surge() {
+        assert_eq!(judge(&[(10, 130, 90, 40); 3000]), (0, 0));
+        let waves = [&[(10, 100, 70, 0); 99][..], &[(10, 100, 70, 3000)], &[(10, 3070, 70, 0)]];
+        assert_eq!(judge(&waves.concat()).0, 0);
     }
 
     #[test]
     fn a_surge_is_found_within_the_tolerable_wait_and_never_becomes_usual() {
-        assert!(surging_steps(&[(400, 200); 6000]) >= 6000 - 8);
+        let steps = [&[(10, 400, 200, 0); 9][..], &[(10, 400, 200, 200); 6000]].concat();
+        let (surging, refusing) = judge(&steps);
+        assert!(surging >= 6001 && refusing >= 5990, "{surging} and {refusing}");
     }
 }

@@ -22,6 +22,10 @@ pub const SHORT_LANE: usize = 8;
 /// A request that comes this long after its time began may reach its deadline before those ahead of it.
 const LATE_ARRIVAL: Duration = Duration::from_millis(10);
 
+/// Each write that leaves a lane lets so many reads pass it, up to this multiple of its window.
+const READS_PER_WRITE: f32 = 32.0;
+const MOST_PASSING: f32 = 4.0;
+
 /// Where the coordinator keeps a request that waits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Who {
@@ -61,6 +65,8 @@ pub struct Lane {
     formed: Instant,
     /// When its last stall ended.
     pub moving_since: Instant,
+    /// How many new reads may pass it.
+    passes: f32,
 }
 
 impl Lane {
@@ -132,6 +138,7 @@ impl Admission {
                 last_served: never,
                 formed: never,
                 moving_since: never,
+                passes: 0.0,
             });
             NonZeroU32::MIN.saturating_add(place as u32)
         });
@@ -198,6 +205,29 @@ impl Admission {
         if waiter.is_late() {
             self.queue.late.remove(&(waiter.submitted, serial));
         }
+    }
+
+    /// A write has left this gate's lane to start.
+    pub fn note_write_started(&mut self, id: GateId) {
+        let most = MOST_PASSING * self.gates[id].window.limit();
+        let lane = self.make_lane(id);
+        lane.passes = (lane.passes + READS_PER_WRITE).min(most);
+    }
+
+    /// Whether a new read may start although this gate is full. It is then taken to have.
+    ///
+    /// Refusing a read, and then its resends, costs more than serving it, and one trade costs as much as
+    /// a dozen reads. So a shortfall is borne by the writes first. In a surge that would stop them.
+    pub fn lets_read_pass(&mut self, id: GateId, now: Instant) -> bool {
+        // mutant: reads_pass_a_backlog
+        if id.is_low() || self.demand.is_surging(now) {
+            return false;
+        }
+        let Some(place) = self.gates[id].lane else { return false };
+        let lane = &mut self.queue.lanes[place.get() as usize - 1];
+        let may_pass = lane.passes >= 1.0;
+        lane.passes -= f32::from(may_pass);
+        may_pass
     }
 
     /// The next request for which a gate has room. The caller must withdraw it at once.

@@ -24,6 +24,11 @@ impl Admission {
         self.queue.has_overloaded_line || self.queue.detector.overloaded_since().is_some()
     }
 
+    #[inline]
+    pub fn is_refusing_many(&self, now: Instant) -> bool {
+        self.demand.is_refusing_many(now)
+    }
+
     /// Whether the queue is overloaded, and not only by requests for hot keys.
     pub fn is_flooded(&self) -> bool {
         self.queue.detector.overloaded_since().is_some() && self.queue.is_mostly_cold
@@ -94,6 +99,11 @@ impl Admission {
             || is_pressed && self.gates[id].window.load() >= 0.5
     }
 
+    /// A request that was refused before has come back.
+    pub fn note_resend(&mut self) {
+        self.demand.note_resend();
+    }
+
     /// Whether a request that was refused before may go ahead of those. So many may that none starves.
     pub fn take_turn_for_resend(&mut self) -> bool {
         self.demand.take_turn_for_resend()
@@ -119,7 +129,7 @@ impl Admission {
     pub fn is_backlog(&self, id: GateId, now: Instant) -> bool {
         !id.is_written_key()
             && !id.is_low()
-            && self.demand.is_backlog(self.queue.detector.overloaded_since(), now)
+            && self.demand.is_backlog(self.queue.detector.overloaded_since().is_some(), now)
     }
 
     /// Readers of this key are waiting for a transaction that has stalled, which is no overload.

@@ -72,12 +72,17 @@ fn an_overload_of_one_shard_refuses_no_burst_for_another() {
 }
 
 #[test]
-fn an_overload_is_waited_out_for_a_while_unless_a_surge_brought_it() {
+fn an_overload_is_waited_out_unless_a_surge_brought_it() {
     let tuning = Tuning::default();
-    for (offered, expected) in [(61_000, [true, false]), (64_000, [false, false])] {
+    for (offered, expected) in [(61_000, [true, true]), (64_000, [false, true])] {
         let mut admission = Admission::new(&tuning);
         let note = |it: &mut Admission, offered, served, seconds: u64| {
-            it.advance(Totals { offered, served }, 0, LinkWait::default(), at(1000 * seconds));
+            it.advance(
+                Totals { served, refused: 0, in_flight: (offered - served) as usize },
+                0,
+                LinkWait::default(),
+                at(1000 * seconds),
+            );
         };
         note(&mut admission, 30_000, 30_000, 30);
         note(&mut admission, 60_000, 60_000, 60);

@@ -11,7 +11,7 @@ use super::Coordinator;
 use crate::{
     Counters, Effect, LinkWait,
     admission::{Class, GateId, GateList, Totals, Who},
-    limits::{BACKLOG_DIVISOR, FLOOD_DIVISOR},
+    limits::{BACKLOG_DIVISOR, FLOOD_DIVISOR, FULL_PRESSURE},
     progress::Progress,
     routes::Routes,
 };
@@ -26,10 +26,17 @@ pub(super) struct SheddingLog {
 }
 
 impl Coordinator {
-    /// Whether [`Coordinator::refuses`] is worth asking.
+    /// Whether the queue is overloaded.
     #[inline]
     pub fn is_shedding(&self) -> bool {
         self.admission.is_overloaded()
+    }
+
+    /// Whether [`Coordinator::refuses`] is worth asking. Asking makes every request dearer, which only
+    /// pays if many are then refused unheard.
+    #[inline]
+    pub fn is_refusing_many(&self, now: Instant) -> bool {
+        self.admission.is_refusing_many(now)
     }
 
     /// The part of its own worker's pressure that smaller windows could relieve.
@@ -46,6 +53,12 @@ impl Coordinator {
             true => Pressure(pressure.0 / FLOOD_DIVISOR),
             false => pressure,
         }
+    }
+
+    /// Whether the queue is overloaded, and this pressure of its own worker is enough to be the cause.
+    #[inline]
+    pub fn is_full(&self, pressure: Pressure) -> bool {
+        self.admission.is_flooded() && pressure >= FULL_PRESSURE
     }
 
     /// Whether requests wait for the worker's permit, and the links are to blame.
@@ -86,6 +99,7 @@ impl Coordinator {
     /// As [`Coordinator::refuses`], for a request that was refused before. Such requests get the room
     /// that others leave, and at least a fixed share of the rest.
     pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
+        self.admission.note_resend();
         // If all of its shards had to have some, reads of one key would take it all from the trades.
         let gates = self.gates_for(keys, 1, is_read);
         let busy = gates.iter().find(|&&gate| self.admission.has_none_to_spare(gate));
@@ -151,11 +165,13 @@ impl Coordinator {
 
     /// Refuses the requests that have waited too long, and tells the log of all refusals.
     pub(super) fn sweep_queue(&mut self, clock: &mut Clock) {
-        let (now, context) = (clock.now(), &self.context);
+        let (now, context) = (clock.now(), &mut self.context);
+        context.routes.extra_time = self.admission.extra_time(&context.tuning, now);
+        let context = &self.context;
         let Counters { committed, aborted, snapshots, overloaded, .. } = context.counters;
         let served = committed + aborted + snapshots;
-        let offered = served + overloaded + self.in_flight() as u64;
-        self.admission.advance(Totals { offered, served }, self.running(), self.links, now);
+        let totals = Totals { served, refused: overloaded, in_flight: self.in_flight() };
+        self.admission.advance(totals, self.running(), self.links, now);
         let outage = |shard| outage(&context.routes, shard, context.tuning.ping_delay, now);
         for (gate, who) in self.admission.sweep(&context.tuning, now, outage) {
             self.refuse(gate, who, clock);

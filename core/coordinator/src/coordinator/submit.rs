@@ -96,7 +96,9 @@ impl Coordinator {
                 && !self.may_have_first_copy(&request)
         });
         match may_wait.map(|steps| self.obstacle_to_opening(&arrival, steps, is_read)) {
-            Some(Some(gate)) => self.hold(arrival, request, gate, now),
+            Some(Some(gate)) if !(is_read && self.admission.lets_read_pass(gate, now)) => {
+                self.hold(arrival, request, gate, now)
+            }
             // Its gates have been looked at, and it may pass them.
             cleared => self.take(arrival, request, cleared.is_some(), clock),
         }

@@ -81,6 +81,12 @@ impl Coordinator {
 
     /// Its gate has room.
     pub(super) fn open(&mut self, index: usize, clock: &mut Clock) {
+        if let Unopened {
+            request: Request::Write { .. } | Request::MergedWrite { .. }, gate, ..
+        } = self.unopened[index]
+        {
+            self.admission.note_write_started(gate);
+        }
         let (mut arrival, request) = self.take_unopened(index);
         arrival.terms.pass_lane();
         self.take_in_turn(arrival, request, clock);

@@ -86,6 +86,8 @@ pub struct Waits {
     pub disk: Micros,
     /// In the queues of its links, over a round trip.
     pub links: Micros,
+    /// In the queue for admission, because the worker is full. That work is in none of its turns.
+    pub admission: Micros,
     /// The share of the time that went on turns, with or without a core.
     pub busy_percent: u8,
     /// Bytes a second that it gave to the log.
@@ -104,7 +106,7 @@ impl Waits {
 
     /// The part that comes from what the worker itself does.
     pub fn own(self) -> Duration {
-        self.work.get() + self.links.get()
+        self.work.get() + self.links.get() + self.admission.get()
     }
 
     /// All of the waits together.
@@ -120,6 +122,7 @@ impl Waits {
             core: mean(self.core, other.core),
             disk: mean(self.disk, other.disk),
             links: mean(self.links, other.links),
+            admission: mean(self.admission, other.admission),
             busy_percent: self.busy_percent.midpoint(other.busy_percent),
             log_rate: self.log_rate.midpoint(other.log_rate),
         }

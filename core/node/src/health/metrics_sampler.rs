@@ -54,9 +54,13 @@ impl MetricsSampler {
     }
 
     /// `queueing_ms` is the queueing that the worker's round trips now meet.
-    pub fn note_turn(&mut self, began: Instant, ended: Instant, queueing_ms: u16) {
+    pub fn note_turn(&mut self, began: Instant, ended: Instant, queueing_ms: u16, is_full: bool) {
         self.last_turn_ended = ended;
-        self.wait_meter.note_turn(ended - began, Duration::from_millis(queueing_ms.into()));
+        self.wait_meter.note_turn(
+            ended - began,
+            Duration::from_millis(queueing_ms.into()),
+            is_full,
+        );
     }
 
     /// How long the worker's work waited, as of the last report.

@@ -9,6 +9,10 @@ use std::time::Duration;
 use tallyport_model::health::{NodeMetrics, Waits};
 use tallyport_placement::slow_nodes::ACTIVE_LOG_RATE;
 
+/// What a request is taken to wait while its worker is full. The true wait says more about how soon the
+/// excess is refused than about the worker.
+const WAIT_WHEN_FULL: Duration = Duration::from_millis(300);
+
 /// Adds up one worker's turns over an interval.
 #[derive(Default)]
 pub(crate) struct WaitMeter {
@@ -17,6 +21,8 @@ pub(crate) struct WaitMeter {
     /// How late the timed wake-ups were in all, and how many there were.
     wake_ups: (Duration, u32),
     links: Duration,
+    /// The length of the turns in which the worker was full.
+    full: Duration,
     /// What the last interval measured.
     last: Waits,
     /// The mean of the last two, which span the time between two reports to the planner.
@@ -24,8 +30,10 @@ pub(crate) struct WaitMeter {
 }
 
 impl WaitMeter {
-    /// Takes a turn's length, and the queueing that the worker's round trips now meet.
-    pub fn note_turn(&mut self, length: Duration, links: Duration) {
+    /// Takes a turn's length, and the queueing that the worker's round trips now meet. The worker
+    /// `is_full` if its own pressure keeps more requests waiting than it can serve.
+    pub fn note_turn(&mut self, length: Duration, links: Duration, is_full: bool) {
+        self.full += length * u32::from(is_full);
         let seconds = length.as_secs_f64();
         self.turns = (self.turns.0 + seconds, self.turns.1 + seconds * seconds);
         self.links = links;
@@ -39,7 +47,8 @@ impl WaitMeter {
     /// work has nothing that waits.
     pub fn end_interval(&mut self, length: Duration, ran: Duration, metrics: &NodeMetrics) {
         let has_work = metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE;
-        let WaitMeter { turns: (sum, squares), wake_ups, links, last, .. } = std::mem::take(self);
+        let WaitMeter { turns: (sum, squares), wake_ups, links, full, last, .. } =
+            std::mem::take(self);
         if has_work && sum > 0.0 {
             let length = length.as_secs_f64().max(sum);
             let turn = Duration::from_secs_f64(squares / length);
@@ -49,6 +58,7 @@ impl WaitMeter {
                 core: (turn.saturating_sub(work) + wake_ups.0 / wake_ups.1.max(1)).into(),
                 disk: metrics.sync.unwrap_or_default(),
                 links: links.into(),
+                admission: WAIT_WHEN_FULL.mul_f64(full.as_secs_f64() / length).into(),
                 busy_percent: (100.0 * sum / length) as u8,
                 log_rate: metrics.log_rate,
             };
@@ -74,7 +84,7 @@ mod tests {
     fn measure(turns: &[u64], ran: u64, late: u64, has_work: bool) -> (u64, u64, u8) {
         let mut meter = WaitMeter::default();
         for _ in 0..2 {
-            turns.iter().for_each(|&length| meter.note_turn(ms(length), Duration::ZERO));
+            turns.iter().for_each(|&length| meter.note_turn(ms(length), Duration::ZERO, false));
             meter.note_wake_up(ms(late));
             let metrics = NodeMetrics { serving: has_work, ..NodeMetrics::default() };
             meter.end_interval(ms(200), ms(ran), &metrics);

@@ -195,7 +195,8 @@ impl Worker {
         self.ctx.coordinator_host.utilization = utilization;
         self.ctx.busy_share = self.pressure_meter.busy_share();
         let queueing = self.ctx.router.lateness.queueing;
-        self.ctx.metrics_sampler.note_turn(began, ended, queueing.delay_ms);
+        let is_full = self.ctx.coordinator_host.coordinator.is_full(self.ctx.router.pressure);
+        self.ctx.metrics_sampler.note_turn(began, ended, queueing.delay_ms, is_full);
         self.ctx.step_limiter.end_turn(began, ended, |id| {
             self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
         });

@@ -10,7 +10,7 @@
 //! Each relapse makes that while longer, so even wrong guesses soon stop moving anything.
 //!
 //! The busy shards that leave a slow node are loans too. In a bulk load every machine is slow or stalled now and
-//! then, so any leader that leaves is a long loan, so that each costs one change of leader and not three or four.
+//! then, so any leader that leaves is a loan, which costs two changes of leader and not three or four.
 
 mod round;
 
@@ -43,8 +43,6 @@ const LONGEST_HOLD: Duration = Duration::from_secs(300);
 const WEAK_HOLD: Duration = Duration::from_secs(30);
 /// The least if many other nodes have been relieved too.
 const HOLD_AMONG_MANY: Duration = Duration::from_secs(90);
-/// The least in a bulk load, which the node would only fail again.
-const HOLD_IN_BULK: Duration = Duration::from_secs(180);
 /// It must then lead each shard for this long before it gains another.
 const TRIAL: Duration = Duration::from_secs(4);
 /// A relapse multiplies that time by this.
@@ -174,7 +172,7 @@ impl Relief {
     ) {
         let from = cluster_load.worker(group, from);
         if room.is_in_bulk {
-            self.hold_back(from, HOLD_IN_BULK, cluster_load.now);
+            self.hold_back(from, FIRST_HOLD, cluster_load.now);
         }
         if room.is_in_bulk || is_busy(cluster_load, group) {
             coverage::reached("placement: a leader that has left by itself is lent");

@@ -125,11 +125,17 @@ impl<'a> Room<'a> {
     }
 
     /// The wait that the worker's own load has caused in each of so many latest reports. It is not the load's
-    /// doing while the worker is denied a core.
+    /// doing while the worker is denied a core, unless the worker is full.
     pub fn crowding(&self, (node, worker): Worker, reports: usize) -> Duration {
         let history = self.histories.get(&node);
-        let own = |waits| if self.is_denied(waits) { Duration::ZERO } else { Waits::own(waits) };
+        let own = |it: Waits| if self.is_denied(it) { it.admission.get() } else { it.own() };
         history.map_or(Duration::ZERO, |it| it.sustained(worker, reports, own))
+    }
+
+    /// Whether most of the latest reports show that the worker takes in less than it is offered.
+    pub fn is_full(&self, (node, worker): Worker) -> bool {
+        let wait = |history: &&WaitHistory| history.latest(worker, |it| it.admission.get());
+        self.histories.get(&node).is_some_and(|it| wait(it) >= Waits::MARGIN)
     }
 
     /// The wait that each of the latest reports shows, if each also shows that the worker is denied a

@@ -29,6 +29,9 @@ const VERY_LATE: Duration = Duration::from_millis(90);
 /// So is one whose every answer has been very late for this many periods running. Hot keys sell
 /// nothing meanwhile, and each period's backlog takes more than two others to clear.
 const DELAYED_PERIODS: usize = 2;
+/// Any disk that takes heavy writing has spells of long syncs, so it is given as long as the five seconds
+/// allow within which a slow node must lose its leaders.
+const HEAVY_DISK_PERIODS: usize = 7;
 /// It stays so while it has been late in 2 of the last 12, or once with padding.
 const KEEP_SUSPECTING_AT: (usize, usize) = (2, 12);
 /// A suspect that has been on time for this many periods may give its place to another neighbour.
@@ -310,6 +313,19 @@ impl History {
         let is_delay = |it: &Slowness| it.cause == Cause::Delay && is_very_late(it);
         let is_delayed = self.late(DELAYED_PERIODS).filter(is_delay).count() == DELAYED_PERIODS;
         self.is_late(SUSPECT_AT) || very_late >= times - 1 || is_delayed
+    }
+
+    /// Whether only its disk has been late, and for no longer than a compaction explains.
+    pub fn may_be_compacting(&self) -> bool {
+        let is_old = self
+            .periods
+            .iter()
+            .skip(HEAVY_DISK_PERIODS - 1)
+            .take(2)
+            .any(|it| it.lateness.is_some());
+        let is_still_late = self.late(1).next().is_some();
+        !(is_old && is_still_late)
+            && self.commonest_lateness().is_some_and(|it| it.cause == Cause::Disk)
     }
 
     /// Whether it has been late enough for a suspicion to go on.

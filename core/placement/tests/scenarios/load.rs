@@ -245,7 +245,7 @@ fn nodes_that_are_weak_in_turn_soon_keep_their_leaders() {
 
 /// The first node is called slow, or its disk stalls, for a few seconds.
 #[test]
-fn a_leader_that_leaves_in_a_bulk_load_moves_once_and_returns_when_the_load_ends() {
+fn a_leader_that_leaves_in_a_bulk_load_moves_once_and_returns_when_its_node_recovers() {
     for is_called_slow in [true, false] {
         let (mut harness, rates) = loaded(9, 4, 50);
         harness.log_rate = harness.tuning.bulk_log_rate;
@@ -263,12 +263,10 @@ fn a_leader_that_leaves_in_a_bulk_load_moves_once_and_returns_when_the_load_ends
             for shard in harness.shards() {
                 harness.groups.get_mut(&shard).unwrap().declining = declining;
             }
-            offer(&mut harness, &rates, seconds(if is_sick { 5 } else { 150 }));
+            offer(&mut harness, &rates, seconds(5));
+            assert_eq!((led_by(&harness, 0), terms(&harness) - before), (0, led as u64));
         }
-        assert_eq!((led_by(&harness, 0), terms(&harness) - before), (0, led as u64));
-
-        harness.log_rate = 0;
-        offer(&mut harness, &vec![0; rates.len()], seconds(30));
+        offer(&mut harness, &rates, seconds(25));
         assert_eq!((led_by(&harness, 0), terms(&harness) - before), (led, 2 * led as u64));
     }
 }

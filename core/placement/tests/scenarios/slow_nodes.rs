@@ -584,16 +584,19 @@ fn so_does_a_load_that_comes_in_bursts_or_takes_a_while_to_slow_its_leader() {
 }
 
 #[test]
-fn long_syncs_say_nothing_against_a_disk_in_a_bulk_load() {
+fn in_a_bulk_load_a_disk_is_slow_within_five_seconds_but_not_for_a_short_spell() {
     let harness = Harness::formed(5);
-    let bulk = harness.tuning.bulk_log_rate;
-    for (log_rate, found) in [(bulk / 2, vec![(0, Cause::Disk)]), (bulk, vec![])] {
+    for (spell, found) in [(2400, vec![]), (4200, vec![(0, Cause::Disk)])] {
         let mut detectors = Detectors::of(&harness);
-        for (node, load) in detectors.loads.iter_mut().enumerate() {
-            let sync = Some(millis(if node == 0 { 400 } else { 7 }).into());
-            *load = NodeMetrics { sync, log_rate, ..NodeMetrics::default() };
+        for (sync, length) in [(7, 2000), (400, spell), (7, 0)] {
+            for (node, load) in detectors.loads.iter_mut().enumerate() {
+                let sync = Some(millis(if node == 0 { sync } else { 7 }).into());
+                let log_rate = harness.tuning.bulk_log_rate;
+                *load = NodeMetrics { sync, log_rate, ..NodeMetrics::default() };
+            }
+            detectors.run(millis(length));
         }
-        detectors.run(seconds(6));
+        detectors.run(seconds(3) * u32::from(found.is_empty()));
         assert_eq!(detectors.found_slow(), found);
     }
 }

@@ -6,7 +6,10 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::request::{Answer, Outcome, Request};
+use tallyport_model::{
+    GroupId, SlotMap,
+    request::{Answer, Outcome, Request},
+};
 
 use super::traffic::Traffic;
 use crate::{
@@ -17,6 +20,8 @@ use crate::{
 
 const RESEND_AFTER: Duration = seconds(1);
 const GIVE_UP_AFTER: Duration = seconds(3);
+const PLAYERS_GIVE_UP_AFTER: Duration = seconds(4);
+const PLAYERS_FIRST_BACKOFF: Duration = millis(5);
 const BACKOFF: Duration = millis(100);
 /// In a surge, one client in this many resends until it is served. The others leave when they are
 /// refused.
@@ -31,6 +36,9 @@ pub enum Load {
     Resent(f64),
     /// So many at once. Each is resent until it is served, and then followed by another.
     Closed(usize),
+    /// So many a second, from [players](Kind::Player).
+    #[cfg_attr(not(test), expect(dead_code, reason = "no seed draws it"))]
+    Routed(f64),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,6 +49,9 @@ pub enum Kind {
     Persistent,
     /// It does the same, and needs none of the pattern's keys.
     Bystander,
+    /// It goes to the leader of its last key, resends a refusal within milliseconds and then ever more
+    /// slowly, and leaves after four seconds.
+    Player,
 }
 
 /// One request, however many copies of it are sent.
@@ -52,6 +63,7 @@ pub struct Client {
     /// When it got a final answer.
     pub served: Option<Time>,
     has_committed: bool,
+    copies: u32,
     /// When it next sends a copy, unless it is answered first.
     send_at: Time,
 }
@@ -75,6 +87,8 @@ pub struct Clients {
     bystanders_waiting: usize,
     /// A machine that clients no longer call, although it runs.
     pub avoided: Option<usize>,
+    /// Who led each shard when players last asked.
+    routes: Option<(SlotMap, BTreeMap<GroupId, usize>)>,
     traffic: Traffic,
     rng: SeededRng,
     /// Which client made each call that is unanswered.
@@ -96,6 +110,7 @@ impl Clients {
             job_callers,
             bystanders_waiting,
             avoided,
+            routes: None,
             traffic,
             rng,
             callers,
@@ -108,14 +123,25 @@ impl Clients {
         let end = cluster.now + length;
         let mut machines = cluster.running();
         machines.retain(|&machine| Some(machine) != self.avoided);
-        let rate = if let Load::Open(rate) | Load::Resent(rate) = load { rate } else { 0.0 };
+        let rate = match load {
+            Load::Open(rate) | Load::Resent(rate) | Load::Routed(rate) => rate,
+            Load::Closed(_) => 0.0,
+        };
+        if let Load::Routed(_) = load {
+            let slots = cluster.map.as_ref().expect("it has formed").slots_with(u16::MAX);
+            let leaders = cluster.leaders().into_iter().map(|(shard, it)| (shard, it.0));
+            self.routes = Some((slots, leaders.collect()));
+        }
         let mut next_arrival = self.after_gap(cluster.now, rate);
         let mut next_bystander = self.after_gap(cluster.now, self.bystander_rate);
         while cluster.now < end {
             while next_arrival <= cluster.now {
-                let resends =
-                    matches!(load, Load::Resent(_)) || self.rng.below(PERSISTENT_ODDS) == 0;
-                self.arrive(cluster.now, if resends { Kind::Persistent } else { Kind::Impatient });
+                let kind = match load {
+                    Load::Routed(_) => Kind::Player,
+                    Load::Open(_) if self.rng.below(PERSISTENT_ODDS) > 0 => Kind::Impatient,
+                    _ => Kind::Persistent,
+                };
+                self.arrive(cluster.now, kind);
                 next_arrival = self.after_gap(next_arrival, rate);
             }
             while next_bystander <= cluster.now {
@@ -193,17 +219,29 @@ impl Clients {
         self.timers.insert((now, self.all.len()));
         let request = Some(request);
         let (served, has_committed) = (None, false);
-        self.all.push(Client { request, kind, arrived: now, served, has_committed, send_at: now });
+        let (arrived, send_at) = (now, now);
+        self.all.push(Client { request, kind, arrived, served, has_committed, copies: 0, send_at });
     }
 
     fn send(&mut self, number: usize, machines: &[usize], cluster: &mut Cluster) {
-        let client = &self.all[number];
-        if client.kind == Kind::Impatient && cluster.now - client.arrived >= GIVE_UP_AFTER {
+        let client = &mut self.all[number];
+        let waited = cluster.now - client.arrived;
+        if client.kind == Kind::Impatient && waited >= GIVE_UP_AFTER
+            || client.kind == Kind::Player && waited >= PLAYERS_GIVE_UP_AFTER
+        {
             return self.leave(number);
         }
+        client.copies += 1;
         let request = client.request.clone().expect("only a client that waits has a timer");
         cluster.is_low_priority = self.job_callers > 0 && client.kind == Kind::Bystander;
-        self.callers.insert(cluster.request(self.rng.pick(machines), request), number);
+        let leader = match (&self.routes, &request) {
+            (Some((slots, leaders)), Request::Read(steps) | Request::Write { steps, .. }) => {
+                steps.iter().last().and_then(|step| leaders.get(&slots.owner(step.slot())).copied())
+            }
+            _ => None,
+        };
+        let machine = leader.unwrap_or_else(|| self.rng.pick(machines));
+        self.callers.insert(cluster.request(machine, request), number);
         cluster.is_low_priority = false;
         self.send_again_at(number, cluster.now + RESEND_AFTER);
     }
@@ -231,7 +269,13 @@ impl Clients {
                 self.leave(number)
             }
             _ => {
-                let pause = BACKOFF / 2 + self.rng.up_to(BACKOFF);
+                let pause = match self.all[number] {
+                    Client { kind: Kind::Player, copies, .. } => {
+                        let half = PLAYERS_FIRST_BACKOFF * (1 << (copies - 1).min(6)) / 2;
+                        half + self.rng.up_to(half)
+                    }
+                    _ => BACKOFF / 2 + self.rng.up_to(BACKOFF),
+                };
                 self.send_again_at(number, cluster.now + pause);
             }
         }

@@ -38,6 +38,8 @@ pub enum Pattern {
     Drop,
     /// Every purchase takes a numbered unit from each of two of those stocks.
     Bundle,
+    /// Trades among three random players, and five reads for each. No seed draws it.
+    Peak,
 }
 
 impl Pattern {
@@ -59,7 +61,7 @@ impl Pattern {
     /// for round trips, so the floor is lower where packets take more than a millisecond.
     pub fn floor(self, latency: Duration) -> f64 {
         let (near, far) = match self {
-            Pattern::Cold => (15_000, 13_000),
+            Pattern::Cold | Pattern::Peak => (15_000, 13_000),
             Pattern::NumberedWithFee => (3_900, 3_900),
             Pattern::SharedSums => (4_900, 2_500),
             Pattern::TwoNumbered => (3_000, 2_300),
@@ -112,8 +114,11 @@ impl Traffic {
 
     fn request(&mut self, pattern: Pattern, first_player: usize) -> Request {
         self.serial += 1;
-        let player = first_player + self.rng.below(PLAYERS);
-        if pattern == Pattern::Cold && self.rng.chance(0.5) {
+        let players = if pattern == Pattern::Peak { 50 * PLAYERS } else { PLAYERS };
+        let player = first_player + self.rng.below(players);
+        if pattern == Pattern::Cold && self.rng.chance(0.5)
+            || pattern == Pattern::Peak && self.rng.below(6) > 0
+        {
             return Request::Read([read(&wallet(player), None)].into());
         }
         let mut steps = self.shared_steps(pattern, first_player);
@@ -129,6 +134,9 @@ impl Traffic {
         let ([first, second, ..], rng) = (&self.hot, &mut self.rng);
         match pattern {
             Pattern::Cold => vec![add(&wallet(first_player + rng.below(PLAYERS)), None, 1)],
+            Pattern::Peak => {
+                [(); 2].map(|()| add(&wallet(rng.below(50 * PLAYERS)), None, 1)).to_vec()
+            }
             Pattern::NumberedWithFee => [numbered(first), vec![add(second, None, 1)]].concat(),
             Pattern::SharedSums => {
                 let mut steps = ["a", "b"].map(|field| add(first, Some(field.into()), 1)).to_vec();

@@ -8,7 +8,7 @@ use crate::cluster::Cluster;
 #[derive(Default)]
 pub struct Usage {
     cpu_times: Vec<Duration>,
-    refused: u64,
+    pub refused: u64,
     retries: u64,
 }
 

@@ -50,9 +50,11 @@ fn cluster(shards: u16, slowdown: u32, is_bulk: bool) -> OverloadRun {
 }
 
 impl OverloadRun {
-    fn set_quota(&mut self, machine: usize, quota: Option<Quota>) {
+    fn set_quota(&mut self, machine: usize, quota: Option<(Duration, Duration)>) {
         let process = self.run.cluster.machines[machine].process.as_mut().expect("it runs");
-        process.threads.iter_mut().for_each(|thread| thread.quota = quota);
+        for thread in &mut process.threads {
+            thread.quota = quota.map(|(allowed, period)| Quota::new(allowed, period));
+        }
     }
 
     fn shards_led_by(&self, machine: usize) -> usize {
@@ -66,7 +68,7 @@ impl OverloadRun {
     }
 
     /// How many elections have been won since then, and what else has been done to move anything.
-    fn changes_since(&self, since: Time) -> (usize, BTreeMap<String, usize>) {
+    pub(super) fn changes_since(&self, since: Time) -> (usize, BTreeMap<String, usize>) {
         let (mut elections, mut causes) = (0, BTreeMap::new());
         for (.., event) in self.run.cluster.events.iter().filter(|it| it.0 >= since) {
             elections += usize::from(matches!(event, Event::Elected { .. }));
@@ -82,7 +84,7 @@ impl OverloadRun {
         (elections, causes)
     }
 
-    fn check_the_answers(&mut self) {
+    pub(super) fn check_the_answers(&mut self) {
         self.offer(Load::Closed(0), seconds(2)).unwrap();
         self.run.recover().and_then(|()| self.run.await_cleanup()).unwrap();
         check::check(&self.run.cluster.history).unwrap();
@@ -121,7 +123,7 @@ fn one_weak_node_is_relieved(weaken: impl FnOnce(&mut OverloadRun, usize)) {
 
 fn a_third_of_a_core(period: Duration) {
     one_weak_node_is_relieved(|overload, victim| {
-        overload.set_quota(victim, Some(Quota::new(period * 3 / 10, period)));
+        overload.set_quota(victim, Some((period * 3 / 10, period)));
     });
 }
 
@@ -159,7 +161,7 @@ fn changes_on_uneven_machines(is_bulk: bool) -> usize {
     let (mut overload, mut rng) = (cluster(shards, 6 * USUAL_SLOWDOWN, is_bulk), SeededRng::new(0));
     let began = overload.run.cluster.now;
     for machine in [2, 7] {
-        overload.set_quota(machine, Some(Quota::new(millis(20), millis(50))));
+        overload.set_quota(machine, Some((millis(20), millis(50))));
     }
     for _ in 0..120 {
         let now = overload.run.cluster.now;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_model::{GroupId, HashSet, ReplicaId, coverage, event::MoveReason, health::Waits};
 
-use super::{FIRST_HOLD, HOLD_AMONG_MANY, HOLD_IN_BULK, Hold, IDLE_RATE, Relief, WEAK_HOLD};
+use super::{FIRST_HOLD, HOLD_AMONG_MANY, Hold, IDLE_RATE, Relief, WEAK_HOLD};
 use crate::planner::{
     cluster_load::{ClusterLoad, NodeLoad},
     liveness::GroupState,
@@ -100,7 +100,6 @@ impl Round<'_, '_> {
         let Some((departure, to)) = transfer.or_else(copy) else { return false };
         coverage::reached("placement: a leader leaves a worker that queues");
         let least = match weakness {
-            _ if self.room.is_in_bulk => HOLD_IN_BULK,
             Some(_) if self.room.is_one_of_many(from.0) => HOLD_AMONG_MANY,
             Some(_) => WEAK_HOLD,
             None => FIRST_HOLD,
@@ -157,12 +156,15 @@ impl Round<'_, '_> {
     }
 
     /// Whether that worker would still be idle at times if it led the shard too, and is not merely in a lull.
-    fn is_spare(&self, Departure { rate, strictness, .. }: Departure, to: Worker) -> bool {
+    fn is_spare(&self, Departure { rate, from, strictness, .. }: Departure, to: Worker) -> bool {
         let now = self.served(to, GroupState::rate);
         let then = self.served(to, GroupState::lasting_rate).max(now).saturating_add(rate);
         let busy = u64::from(self.room.busy_percent(to));
         let busy = then.saturating_mul(busy).checked_div(now).unwrap_or(busy);
-        busy <= 100 - SPARE_PERCENT * u64::from(strictness)
+        // Anything that fits there is better than a refusal here.
+        let margin =
+            if self.room.is_full(from) { 0 } else { SPARE_PERCENT * u64::from(strictness) };
+        busy <= 100 - margin
     }
 
     fn served(&self, worker: Worker, rate: fn(&GroupState) -> u64) -> u64 {

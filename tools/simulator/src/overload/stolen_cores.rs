@@ -1,0 +1,80 @@
+//! A fleet whose hosts take its cores away in bursts, under players who route and resend.
+//!
+//! A round trip takes about 10 ms, and now and then 200 more. The luckiest machine loses a tenth of its
+//! core. The cores are slow, so that each shard has about as many requests in flight as in a real fleet.
+
+use super::*;
+use crate::quota::Quota;
+
+const SLOWDOWN: u32 = 2 * USUAL_SLOWDOWN;
+/// It has the delay target of a fleet of this many.
+const REAL_NODES: f64 = 40.0;
+
+/// The unluckiest machine loses the share `most_stolen` of its core.
+fn fleet(nodes: usize, most_stolen: f64, seed: u64) -> OverloadRun {
+    let scenario = Scenario {
+        pattern: Pattern::Peak,
+        disturbance: Disturbance::Steady(0.0),
+        nodes,
+        workers: 1,
+        shards: 4 * nodes as u16,
+        slowdown: SLOWDOWN,
+        latency: millis(5),
+        fixed_load: None,
+    };
+    let mut overload = OverloadRun::new(scenario, seed, Trace::new(None));
+    let tuning = &mut overload.run.cluster.setup.tuning;
+    tuning.delay_target = tuning.delay_target.mul_f64(REAL_NODES / nodes as f64);
+    tuning.placement.heavy_log_rate /= 4 * SLOWDOWN;
+    overload.run.form().unwrap();
+    overload.run.recover().unwrap();
+    overload.run.pass(seconds(5)).unwrap();
+    let (cluster, mut rng) = (&mut overload.run.cluster, SeededRng::new(seed));
+    let links = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
+    cluster.network.impairments.extend(links.map(|it| (it, Impairment::Loss(0.004))));
+    for (at, process) in cluster.machines.iter_mut().flat_map(|it| &mut it.process).enumerate() {
+        let rank = (at + 1) as f64 / nodes as f64;
+        for thread in &mut process.threads {
+            thread.unverified_turns = u64::MAX;
+            thread.quota = Some(Quota::stolen(0.1 + (most_stolen - 0.1) * rank * rank, rng.fork()));
+        }
+    }
+    overload
+}
+
+impl OverloadRun {
+    /// Offers this rate for eight seconds. Returns the share of the first six seconds' players who were served
+    /// within two, and the refusals for each player. Every answer is then checked.
+    fn serve_players(&mut self, rate: f64) -> (f64, f64) {
+        let before = Usage::of(&self.run.cluster).refused;
+        let judged = self.offer(Load::Routed(rate), seconds(6)).unwrap();
+        self.offer(Load::Routed(rate), seconds(2)).unwrap();
+        let served = share_served_within(self.clients.arrived_in(&judged).iter(), seconds(2));
+        let refusals = (Usage::of(&self.run.cluster).refused - before) as f64 / (8.0 * rate);
+        let changes = self.changes_since(judged.start);
+        println!("{served:.4} served, {refusals:.4} refusals, {changes:?}");
+        self.run.cluster.network.impairments.clear();
+        let processes = self.run.cluster.machines.iter_mut().flat_map(|it| &mut it.process);
+        processes.flat_map(|it| &mut it.threads).for_each(|it| it.quota = None);
+        self.offer(Load::Closed(0), seconds(2)).unwrap();
+        self.check_the_answers();
+        (served, refusals)
+    }
+}
+
+/// It has room only if the weaker machines keep most of their leaders.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_fleet_whose_hosts_take_its_cores_serves_its_players() {
+    let (served, refusals) = fleet(20, 0.6, 0).serve_players(42_000.0);
+    assert!(served >= 0.995 && refusals <= 0.02, "{served} are served, with {refusals} refusals");
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_fleet_that_is_a_little_too_weak_loses_little() {
+    let mut overload = fleet(12, 0.4, 1);
+    overload.offer(Load::Routed(44_000.0), seconds(7)).unwrap();
+    let (served, refusals) = overload.serve_players(51_600.0);
+    assert!(served >= 0.97 && refusals <= 0.1, "{served} are served, with {refusals} refusals");
+}
