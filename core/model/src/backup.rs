@@ -11,11 +11,11 @@
 //! 4. Every shard confirms that it still has the [seals](crate::history::Seals) that came with all of
 //!    that. So a checkpoint never joins two pasts, whenever the nodes were put back to older disks.
 //!
-//! A restore [rolls each page forward](RollForward) from its own timestamp to one position in the
+//! A restore rolls each page forward from its own timestamp to one position in the
 //! feed. That position is the same for every shard, so every transaction is whole or absent.
 
 mod fetch;
-mod roll_forward;
+mod patch;
 pub mod standby;
 mod timeline;
 
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     fetch::PageFetch,
-    roll_forward::{Delta, Patch, Patches, RollForward},
+    patch::{Delta, PATCH_FIELDS, Patch, add_to},
     timeline::{Dated, Doubt, Timeline, UNKNOWN_TIME},
 };
 use crate::{

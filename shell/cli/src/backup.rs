@@ -1,4 +1,5 @@
-//! `tallyport backup`, `restore` and `promote`. [`tallyport_model::backup`] explains the protocol.
+//! `tallyport backup`, `restore` and `promote`. [`tallyport_backup`] has their logic, and these are its threads,
+//! sockets, files and messages.
 //!
 //! | module | subject |
 //! |---|---|
@@ -7,24 +8,28 @@
 //! | [`follow`], [`promote`](mod@promote), [`standby`] | keeping a standby up to date, opening it, and what both ask of it |
 //! | [`settings`], [`authority`] | the users and periods that a backup holds, and who may give them to a cluster |
 //! | [`moment`] | choosing that moment, from a time or a cursor |
-//! | [`format`](mod@format), [`legacy`] | the files of a backup, and those of older formats |
-//! | [`store`] | a directory, or a bucket of S3-compatible storage |
+//! | [`manifest`], [`legacy`] | the manifest's file, and the files of older formats |
+//! | [`store`], [`scratch`] | a directory or a bucket of S3-compatible storage, and temporary files |
 //! | [`patience`] | how long an outage of either is waited out |
-//! | [`cluster`], [`jobs`] | requests to the shards, and the threads that send them |
+//! | [`cluster`], [`leaders`] | requests to the shards, and where they go |
+//! | [`crew`], [`jobs`] | who runs a job, and the threads that wait for them |
 
 mod authority;
 mod cluster;
 mod create;
+mod crew;
 mod follow;
-mod format;
 mod jobs;
+mod leaders;
 mod legacy;
+mod manifest;
 mod moment;
 mod pace;
 mod patience;
 mod promote;
 mod replay;
 mod restore;
+mod scratch;
 mod settings;
 mod standby;
 mod store;

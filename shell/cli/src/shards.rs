@@ -4,10 +4,7 @@ use tallyport_model::{GroupId, SlotMap};
 
 /// For example `shard 2 (slots 5462-8191)`. A key's slot follows Redis Cluster's rule.
 pub fn name(shard: u16, slots: &SlotMap) -> String {
-    match slots.range(GroupId(shard)) {
-        Some(slots) => format!("shard {shard} (slots {}-{})", slots.first.0, slots.last.0),
-        None => format!("shard {shard}"),
-    }
+    slots.describe(GroupId(shard))
 }
 
 /// For example `shard 2`, or `shards 2, 5`.

@@ -6,15 +6,22 @@
 
 use std::mem;
 
+use tallyport_backup::{
+    Done, Host, Job,
+    fill::{Fill, Filled},
+};
 use tallyport_model::{
-    GroupId, Timestamp, codec,
-    control::{ControlRequest, ControlResponse, Entry, RestorePhase},
+    GroupId, Timestamp,
+    control::{ControlRequest, ControlResponse, RestorePhase},
     coverage,
     request::{Answer, Request},
 };
 
 use crate::{
-    backup::RestoredState,
+    backup::{
+        RestoredState,
+        host::{SimulatedHost, Task, broken},
+    },
     cluster::Cluster,
     promise::{Verdict, Violation},
     rng::{seconds, wall_time},
@@ -22,21 +29,21 @@ use crate::{
     trace::{Trace, say},
 };
 
-const BACKUP_ID: u64 = 7;
+pub const BACKUP_ID: u64 = 7;
 
 impl Run {
     /// The history so far must have been checked, and no call may be open.
     pub fn restore_into_a_new_cluster(&mut self) -> Verdict {
         say!(self.cluster, "== backup");
-        let backup = self.new_backup();
-        let [.., latest] = self.finish_backup(backup)?;
+        let mut backup = self.new_backup();
+        let [.., latest] = self.finish_backup(&mut backup)?;
         self.replace_cluster(latest.at);
         self.form()?;
         self.recover()?;
         say!(self.cluster, "== restore");
         self.restore_stage(None, RestorePhase::Claim)?;
         self.begin_storm();
-        self.fill(latest)?;
+        self.fill(&backup.host, latest)?;
         coverage::reached("a backup is restored");
         self.pass(self.storm_until - self.cluster.now)?;
         self.recover()
@@ -58,25 +65,63 @@ impl Run {
         (self.cluster.history, self.workload) = (history, workload);
     }
 
-    /// Does what `tallyport restore` does once it has claimed every shard.
-    pub fn fill(
+    /// Runs the jobs of `tallyport restore`, once it has claimed every shard. It may be killed once.
+    pub fn fill(&mut self, host: &SimulatedHost, state: RestoredState) -> Verdict {
+        let slots = self.cluster.slots();
+        let restore = async || {
+            let fill = async |it: usize| {
+                let (source, slots) = (state.sources[it].clone(), slots.clone());
+                let fill = Fill { restore: BACKUP_ID, slots, source, memory: host.memory() };
+                host.run(0, Job::Fill(fill)).await
+            };
+            let mut filled = Filled::default();
+            for done in host.each(state.sources.len(), fill).await? {
+                let Done::Filled(more) = done else { return Err(done.unexpected()) };
+                filled.add(more);
+            }
+            if filled.skipped > 0 {
+                coverage::reached("a restore sends only what the shards lack");
+            }
+            let finish =
+                async |it| filled.finish(host, (BACKUP_ID, it), state.retention_cutoff).await;
+            host.each(slots.shard_count().into(), finish).await
+        };
+        let mut requests = self.rng.pick(&[3, 10, 30, usize::MAX]);
+        self.drive(host, Task::new(restore()), |_, _, _| {
+            requests -= 1;
+            Ok(requests > 0)
+        })?;
+        if requests == 0 {
+            self.drive(host, Task::new(restore()), |_, _, _| Ok(true))?;
+        }
+        Ok(())
+    }
+
+    /// Sends a task's requests in any order. The task is killed at the first that `allow` does not.
+    pub fn drive<T>(
         &mut self,
-        RestoredState { mut entries, retention_cutoff, .. }: RestoredState,
+        host: &SimulatedHost,
+        mut task: Task<T>,
+        mut allow: impl FnMut(&mut Run, GroupId, &RestorePhase) -> Result<bool, Violation>,
     ) -> Verdict {
-        let shards = self.cluster.setup.shards;
-        let home = |entry: &Entry| entry.slot().shard(shards);
-        entries.sort_by_key(home);
-        for run in entries.chunk_by(|a, b| home(a) == home(b)).flat_map(batches) {
-            self.restore_stage(Some(home(&run[0])), RestorePhase::Fill(run.to_vec()))?;
+        host.repeat_jobs(true);
+        while task.poll().transpose().map_err(broken)?.is_none() {
+            let mut exchanges = host.exchanges();
+            let chosen = self.rng.bits() as usize % exchanges.len();
+            let exchange = exchanges.values_mut().nth(chosen).expect("there are so many");
+            let ControlRequest::Restore(_, phase) = exchange.request.clone() else {
+                unreachable!("a restore sends nothing else")
+            };
+            let shard = GroupId(exchange.shard as u16);
+            if !allow(self, shard, &phase)? {
+                break;
+            }
+            // The operator frees some space.
+            let accept = |it: &ControlResponse| (*it != ControlResponse::Full).then(|| it.clone());
+            (exchange.response, exchange.is_over) =
+                (self.repeat_phase(Some(shard), phase, accept)?.pop(), true);
         }
-        for shard in (0..shards).map(GroupId) {
-            let keys =
-                entries.iter().filter(|entry| entry.is_key() && home(entry) == shard).count();
-            self.restore_stage(
-                Some(shard),
-                RestorePhase::Finish { keys: keys as u64, retention_cutoff },
-            )?;
-        }
+        host.forget_requests();
         Ok(())
     }
 
@@ -116,15 +161,4 @@ impl Run {
         })?;
         Ok(accepted.expect("there was no complaint"))
     }
-}
-
-/// Divides entries into requests of a size that a shard accepts.
-fn batches(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
-    let mut bytes = 0;
-    entries.split_inclusive(move |entry| {
-        bytes += codec::encoded_size(entry) + 1024;
-        let is_full = bytes >= 256 << 10;
-        bytes = if is_full { 0 } else { bytes };
-        is_full
-    })
 }

@@ -284,7 +284,7 @@ impl Run {
             self.recover()?;
         }
         if let Some(backup) = backup {
-            self.cluster.history.restored_states = self.finish_backup(backup)?.into();
+            self.cluster.history.restored_states = self.finish_backup(&mut { backup })?.into();
         }
         if std::mem::take(&mut self.splits_may_wait) && self.cluster.is_splitting() {
             self.recover()?;

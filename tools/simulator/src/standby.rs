@@ -4,19 +4,26 @@
 //! Followers are cut short at every step, and their orders come again much later. The history goes on
 //! across the promotion, as it does across a [restore](crate::restore).
 
+use std::collections::BTreeSet;
+
+use tallyport_backup::{
+    format::Catalog,
+    stage::{Follower, Round},
+};
 use tallyport_model::{
-    GroupId, Slot, Timestamp,
+    GroupId, Slot,
     backup::{
-        Delta, Patch, Patches,
+        Delta, Patch,
         standby::{self, Chunk, Item, Mark, Origin, PROMOTION, RestoreReport, StandbyOrder},
     },
-    control::{Content, ControlResponse, Entry, RestorePhase},
+    control::{ControlResponse, RestorePhase},
     coverage,
-    history::Transaction,
 };
 
 use crate::{
+    backup::{Backup, host::Task},
     promise::{Promise, Verdict, Violation},
+    restore::BACKUP_ID,
     run::Run,
     trace::say,
 };
@@ -28,16 +35,17 @@ impl Run {
     /// The history so far must have been checked, and no call may be open.
     pub fn fail_over_to_a_standby(&mut self) -> Verdict {
         say!(self.cluster, "== backup for a standby");
-        let (first, changes, [middle, last]) = self.back_up_one_more_storm()?;
-        let retention_cutoff = first.retention_cutoff;
-        let mark = |time, at| Mark { at, time, retention_cutoff, ..Mark::default() };
+        let (backup, [first, middle, last]) = self.back_up_one_more_storm()?;
+        let (retention_cutoff, middle, last) = (first.retention_cutoff, middle.at, last.at);
+        let id = backup.manifest().id;
+        let mark = |time, at| Mark { at, time, retention_cutoff, backup: id, ..Mark::default() };
         let marks = [mark(0, first.at), mark(1, middle), mark(2, last), mark(3, last)];
         self.replace_cluster(last);
         self.form()?;
         self.recover()?;
         say!(self.cluster, "== standby");
         self.restore_stage(None, RestorePhase::Begin(Origin { mark: marks[0], follows: true }))?;
-        self.fill(first)?;
+        self.fill(&backup.host, first)?;
 
         let (mut epoch, mut sent) = (0, Vec::new());
         self.begin_storm();
@@ -48,25 +56,26 @@ impl Run {
             if from == to {
                 break false;
             }
-            let items = items_between(&changes, from.at, to.at)?;
-            let mut orders = self.orders_to_stage(epoch, from, to, items);
             let is_whole = epoch > 2 || self.rng.chance(0.6);
-            orders.truncate(orders.len() - usize::from(!is_whole));
+            self.stage(&backup, (epoch, from, to), is_whole, &mut sent)?;
             if is_whole && self.rng.chance(0.7) {
-                orders.push((GroupId(0), StandbyOrder::Apply(to)));
+                self.send_among_stale(vec![(GroupId(0), StandbyOrder::Apply(to))], &mut sent)?;
             }
-            self.send_among_stale(orders, &mut sent)?;
             if is_whole && to == marks[2] && self.rng.chance(0.5) {
                 break true;
             }
         };
         if !is_cut_short {
             // Nothing may ever show of a round that one shard lacks the end of.
-            let ruin = |item: Item| {
+            let ruin = |item: &Item| {
                 let (key, string) = (item.name().clone(), Some(Delta::Set("ruined".into())));
                 Item::Patch(Patch { key, string, fields: Vec::new(), kind: None, expires: None })
             };
-            let items = items_between(&changes, marks[0].at, last)?.into_iter().take(40).map(ruin);
+            let chunks = sent.iter().filter_map(|(_, order)| match order {
+                StandbyOrder::Stage(chunk) => Some(&chunk.items),
+                _ => None,
+            });
+            let items = chunks.flatten().take(40).map(ruin);
             let mut orders = self.orders_to_stage(epoch, marks[2], marks[3], items.collect());
             let late = orders.pop();
             self.send_among_stale(orders, &mut sent)?;
@@ -99,6 +108,30 @@ impl Run {
         self.order(None, StandbyOrder::Apply(mark), has_applied).map(|_| mark)
     }
 
+    /// Stages a round as `tallyport restore --follow` does. Unless it `is_whole`, one shard lacks its end.
+    fn stage(
+        &mut self,
+        backup: &Backup,
+        (epoch, from, to): (u64, Mark, Mark),
+        is_whole: bool,
+        sent: &mut Vec<Order>,
+    ) -> Verdict {
+        let (manifest, slots) = (backup.manifest(), self.cluster.slots());
+        let (follower, segments) = (Follower { id: BACKUP_ID, epoch }, 0..manifest.changes.count());
+        let (round, catalog) = (Round { follower, from, to, segments }, Catalog::new(&manifest));
+        let (shards, mut ended) = (Vec::from_iter(0..slots.shard_count().into()), BTreeSet::new());
+        let task = Task::new(round.stage(&*backup.host, &catalog, (&slots, &shards)));
+        self.drive(&backup.host, task, |run, shard, phase| {
+            let RestorePhase::Standby(order @ StandbyOrder::Stage(chunk)) = phase else {
+                unreachable!("a round has only chunks")
+            };
+            ended.extend(chunk.is_last.then_some(shard));
+            let is_sent = is_whole || ended.len() < shards.len();
+            sent.extend(is_sent.then(|| (shard, order.clone())));
+            run.send_stale(sent).map(|()| is_sent)
+        })
+    }
+
     fn orders_to_stage(&self, epoch: u64, from: Mark, to: Mark, items: Vec<Item>) -> Vec<Order> {
         let (shards, mut orders) = (self.cluster.setup.shards, Vec::new());
         for shard in (0..shards).map(GroupId) {
@@ -118,10 +151,16 @@ impl Run {
     fn send_among_stale(&mut self, orders: Vec<Order>, sent: &mut Vec<Order>) -> Verdict {
         for order in orders {
             sent.push(order.clone());
-            let stale = sent[self.rng.bits() as usize % sent.len()].clone();
-            for (shard, order) in [order].into_iter().chain(self.rng.chance(0.3).then_some(stale)) {
-                self.order(Some(shard), order, |_| true)?;
-            }
+            self.order(Some(order.0), order.1, |_| true)?;
+            self.send_stale(sent)?;
+        }
+        Ok(())
+    }
+
+    fn send_stale(&mut self, sent: &[Order]) -> Verdict {
+        if !sent.is_empty() && self.rng.chance(0.3) {
+            let (shard, order) = sent[self.rng.bits() as usize % sent.len()].clone();
+            self.order(Some(shard), order, |_| true)?;
         }
         Ok(())
     }
@@ -137,20 +176,4 @@ impl Run {
             _ => None,
         })
     }
-}
-
-/// What `tallyport restore --follow` makes of the changes after one timestamp and up to another.
-fn items_between(
-    changes: &[Transaction],
-    after: Timestamp,
-    last: Timestamp,
-) -> Result<Vec<Item>, Violation> {
-    let (mut outcomes, mut patches) = (Vec::new(), Patches::default());
-    for part in changes.iter().filter(|it| after < it.position.at && it.position.at <= last) {
-        let entry = |(name, receipt)| Entry { name, content: Content::Receipt(receipt) };
-        outcomes.extend(part.receipt.clone().map(entry).map(Item::Outcome));
-        part.keys.iter().for_each(|changes| patches.add(changes.clone()));
-    }
-    let patches = patches.finish().map_err(|it| Promise::WholeBackup.broken(it.to_string()))?;
-    Ok(patches.into_iter().map(Item::Patch).chain(outcomes).collect())
 }

@@ -186,6 +186,12 @@ impl SlotMap {
         self.0.owners.iter().map(|&(_, shard)| (shard, self.0.ranges[usize::from(shard.0)]))
     }
 
+    /// For example `shard 2 (slots 8192-12287)`.
+    pub fn describe(&self, shard: GroupId) -> String {
+        let slots = self.range(shard).map(|it| format!(" (slots {}-{})", it.first.0, it.last.0));
+        format!("shard {}{}", shard.0, slots.unwrap_or_default())
+    }
+
     /// Whether the two are clones of one map, which is quicker to tell than equality.
     pub fn is_clone_of(&self, other: &SlotMap) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     Blob, ClusterId, GroupId, SlotMap, Timestamp,
-    backup::{
-        Dated, ExcludedShards, Export, Lease, LogGap, PageFetch, RollForward, ShardCopy,
-        changes_request,
-    },
+    backup::{Dated, ExcludedShards, Export, Lease, LogGap, PageFetch, ShardCopy, changes_request},
     control::{Content, ControlRequest, ControlResponse, Entry, Page, Pin, PinId},
     history::{Epoch, HistoryRequest, Position, QueryResult, Seals, Transaction},
     request::{Answer, Request},
@@ -80,12 +77,9 @@ impl Backup {
 
     /// The entries that a restore would write.
     pub fn entries(&self, harness: &mut Harness) -> Vec<Entry> {
-        let mut roll_forward = RollForward::new(self.copy.copied_at.clone());
-        self.changes(harness).unwrap().into_iter().for_each(|it| _ = roll_forward.add_change(it));
-        let rolled = |page: &Page| roll_forward.add_page(page.at, page.entries.clone()).unwrap();
-        let mut entries: Vec<_> = self.pages.iter().flat_map(rolled).collect();
-        entries.extend(std::iter::from_fn(|| roll_forward.finish().unwrap()).flatten());
-        entries
+        let pages = self.pages.iter().map(|page| (page.at, page.entries.clone())).collect();
+        let changes = self.changes(harness).unwrap();
+        tallyport_backup::in_memory::entries_after(&self.copy, pages, &changes).unwrap()
     }
 
     /// The strings among those.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use tallyport_backup::stage::Fenced;
 use tallyport_client::{Error, redis};
 use tallyport_model::{
     backup::standby::{PROMOTION, Provenance, RestoreReport, SettingsOrder},
@@ -15,7 +16,7 @@ use tallyport_model::{
 
 use super::{
     cluster::{Cluster, Unanswered},
-    standby::{Fenced, reports},
+    standby::reports,
 };
 
 /// A promotion needs only the shards, so it waits no longer than this for the shard map's group.

@@ -1,6 +1,7 @@
 //! Sending control requests to a cluster's shards, through whichever node answers.
 
 use std::{
+    collections::BTreeMap,
     sync::Mutex,
     time::{Duration, Instant},
 };
@@ -11,15 +12,14 @@ use tallyport_client::{
     redis::{self, FromRedisValue},
 };
 use tallyport_model::{
-    GroupId,
-    backup::PageFetch,
-    codec,
+    GroupId, codec,
     control::{ControlRequest, ControlResponse},
-    placement::Status,
+    placement::{Overview, Status},
     step::MAX_VALUE_BYTES,
 };
 
 use super::{
+    leaders::Leaders,
     pace::Pace,
     patience::{Patience, Stopped, TIMEOUT},
 };
@@ -36,7 +36,9 @@ pub struct Cluster {
     /// Every request names it, since another cluster may come to answer at the same addresses.
     pub id: Option<String>,
     members: Members,
-    idle_clients: Mutex<Vec<Client>>,
+    leaders: Leaders,
+    /// By the node at which each began, unless that was the first host.
+    idle_clients: Mutex<BTreeMap<Option<String>, Vec<Client>>>,
     /// When any job last had an answer.
     answered_at: Mutex<Instant>,
     pace: Mutex<Pace>,
@@ -48,11 +50,22 @@ impl Cluster {
         Cluster {
             id: status.cluster.clone(),
             members,
+            leaders: Leaders::default(),
             idle_clients: Mutex::default(),
             answered_at: Mutex::new(Instant::now()),
             pace: Mutex::default(),
             patience,
         }
+    }
+
+    /// From now on, data goes straight to and from each shard's leader.
+    pub fn near_leaders(self, overview: &Overview) -> Cluster {
+        Cluster { leaders: Leaders::follow(&self.members, overview), ..self }
+    }
+
+    /// The address of a shard's leader, as far as it is known.
+    pub fn leader_of(&self, shard: usize) -> Option<String> {
+        self.leaders.of(shard)
     }
 
     /// Sends a request to one shard, until it responds. Every such request is idempotent.
@@ -63,12 +76,17 @@ impl Cluster {
     /// As [`Cluster::send`], for a request that its caller keeps.
     pub fn send_again(&self, shard: usize, control: &ControlRequest) -> Result<ControlResponse> {
         let command = self.command(Some(GroupId(shard as u16)), control);
-        response_of(shard, self.send_until_answered(|_| command.clone())?)
+        let has_data =
+            matches!(control, ControlRequest::Restore(_, it) if it.names().next().is_some());
+        response_of(
+            shard,
+            self.send_until_answered(has_data.then_some(shard), |_| command.clone())?,
+        )
     }
 
     /// Sends an ordinary command that is idempotent, until it is answered.
     pub fn ask<T: FromRedisValue>(&self, command: &redis::Cmd) -> Result<T> {
-        self.try_until_answered(|client, _| client.insist(command))
+        self.try_until_answered(None, |client, _| client.insist(command))
     }
 
     /// As [`Cluster::ask`], but gives up after `timeout`.
@@ -85,7 +103,7 @@ impl Cluster {
         command: &redis::Cmd,
     ) -> Result<(ControlResponse, T)> {
         let request = self.command(Some(GroupId(shard as u16)), &control);
-        let (reply, answer): (Vec<u8>, T) = self.try_until_answered(|client, _| {
+        let (reply, answer): (Vec<u8>, T) = self.try_until_answered(None, |client, _| {
             Ok((client.insist(&request)?, client.call(command)?))
         })?;
         Ok((response_of(shard, decode_responses(&reply)?)?, answer))
@@ -100,7 +118,7 @@ impl Cluster {
     ) -> Result<ControlResponse> {
         let (pace, mut began) = (|| self.pace.lock().expect("no holder panics"), Instant::now());
         let mut is_export = false;
-        let responses = self.send_until_answered(|has_failed| {
+        let responses = self.send_until_answered(Some(shard), |has_failed| {
             let now = Instant::now();
             if has_failed {
                 pace().note_failure(began, now);
@@ -122,46 +140,32 @@ impl Cluster {
         Ok(response)
     }
 
-    /// Asks a shard for a page, until it has all of it or another answer. `on_piece` is told of progress.
-    pub fn fetch(
-        &self,
-        shard: usize,
-        fetch: &mut PageFetch,
-        on_piece: impl Fn(),
-    ) -> Result<ControlResponse> {
-        loop {
-            let response = self.send_paced(shard, |limit| fetch.request(limit))?;
-            match fetch.add(response).context("use the release that the node runs")? {
-                Some(response) => return Ok(response),
-                None => on_piece(),
-            }
-        }
-    }
-
     /// Sends a request to every shard, until all respond.
     pub fn send_to_all(&self, control: ControlRequest) -> Result<Vec<ControlResponse>> {
-        self.send_until_answered(|_| self.command(None, &control))
+        self.send_until_answered(None, |_| self.command(None, &control))
     }
 
     /// Sends a request to one shard at most once, and returns the response if one comes.
     pub fn notify(&self, shard: usize, control: ControlRequest) -> Option<ControlResponse> {
         let command = self.command(Some(GroupId(shard as u16)), &control);
-        let reply: Vec<u8> = self.with_client(|client| client.call(&command)).ok()?;
+        let reply: Vec<u8> = self.with_client(None, |client| client.call(&command)).ok()?;
         decode_responses(&reply).ok()?.pop()
     }
 
-    /// `next_try` is told whether an earlier one has failed.
+    /// `next_try` is told whether an earlier one has failed. Each begins at the leader of the shard that it is `near`.
     fn send_until_answered(
         &self,
+        near: Option<usize>,
         mut next_try: impl FnMut(bool) -> redis::Cmd,
     ) -> Result<Vec<ControlResponse>> {
-        let reply: Vec<u8> =
-            self.try_until_answered(|client, has_failed| client.insist(&next_try(has_failed)))?;
+        let reply: Vec<u8> = self
+            .try_until_answered(near, |client, has_failed| client.insist(&next_try(has_failed)))?;
         decode_responses(&reply)
     }
 
     fn try_until_answered<T>(
         &self,
+        near: Option<usize>,
         mut next_try: impl FnMut(&mut Client, bool) -> Result<T, Error>,
     ) -> Result<T> {
         let (mut has_failed, mut deadline) = (false, Instant::now() + TIMEOUT);
@@ -170,7 +174,8 @@ impl Cluster {
                 bail!(Stopped);
             }
             let answered_at = || self.answered_at.lock().expect("no holder panics");
-            let error = match self.with_client(|client| next_try(client, has_failed)) {
+            let node = near.and_then(|shard| self.leader_of(shard));
+            let error = match self.with_client(node, |client| next_try(client, has_failed)) {
                 Ok(reply) => {
                     *answered_at() = Instant::now();
                     return Ok(reply);
@@ -194,12 +199,16 @@ impl Cluster {
         }
     }
 
-    fn with_client<T>(&self, work: impl FnOnce(&mut Client) -> T) -> T {
+    /// A client that has had to leave its `node` stays where it has been answered.
+    fn with_client<T>(&self, node: Option<String>, work: impl FnOnce(&mut Client) -> T) -> T {
         let idle_clients = || self.idle_clients.lock().expect("no holder panics");
-        let idle = idle_clients().pop();
-        let mut client = idle.unwrap_or_else(|| self.members.client().with_timeout(RETRY_PERIOD));
+        let idle = idle_clients().get_mut(&node).and_then(Vec::pop);
+        let mut client = idle.unwrap_or_else(|| {
+            let at_node = node.as_ref().map(|address| self.members.client_at(address));
+            at_node.unwrap_or_else(|| self.members.client()).with_timeout(RETRY_PERIOD)
+        });
         let result = work(&mut client);
-        idle_clients().push(client);
+        idle_clients().entry(node).or_default().push(client);
         result
     }
 

@@ -1,17 +1,12 @@
-//! Taking a backup: lease every shard's change log, copy the pages, and then copy the changes up to a
-//! checkpoint, once or again and again.
-//!
-//! All of a backup's state is in its manifest, so the same command resumes one that was stopped.
+//! `tallyport backup`: the threads, timeouts and messages around a [run of a backup](tallyport_backup::take).
 
-mod checkpoint;
 mod stop;
 
 use std::{
     collections::BTreeMap,
-    hash::{BuildHasher, RandomState},
     path::PathBuf,
     sync::{
-        Mutex, MutexGuard,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{self, RecvTimeoutError},
     },
@@ -21,25 +16,27 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
-use serde::Serialize;
+use tallyport_backup::{
+    files::Shelf,
+    finish_now,
+    format::Manifest,
+    take::{self, Overtaken},
+};
 use tallyport_client::Members;
 use tallyport_model::{
-    Blob, GroupId, Timestamp,
-    backup::{ExcludedShards, Export, Lease, LeaseGrant, LogGap, PageFetch, ShardCopy},
-    codec,
-    control::{ControlRequest, ControlResponse, Page},
-    history::Position,
+    backup::Lease,
+    control::{ControlRequest, ControlResponse},
     placement::{Condition, Overview},
-    step::UnixMillis,
 };
 
 use super::{
     ClusterArgs,
     cluster::Cluster,
-    format::{self, FILE_BYTES, MANIFEST, Manifest, PARTIAL, Pages, Segment, Series, ShardFiles},
+    crew::{Crew, random},
     format_time,
     jobs::{Semaphore, Stage},
     legacy,
+    manifest::{self, MANIFEST, PARTIAL},
     patience::{Patience, Stopped, TIMEOUT},
     settings::Settings,
     store::{Outage, Store, Version},
@@ -60,9 +57,13 @@ const RENEWAL_BATCHES: usize = 64;
 /// How often the manifest is written while pages are being copied.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A shard takes tenths of a second to make its pin, so each job asks so many shards ahead.
-const PINS_PER_JOB: u8 = 8;
+const PINS_PER_JOB: usize = 8;
 /// A round that asks every shard for little has a thread for so many shards, and at least one for each job.
 const SHARDS_PER_THREAD: usize = 16;
+const MOST_ROUND_THREADS: usize = 255;
+/// How often it looks whether a base is due, and how long it waits after one has failed.
+const BASE_INTERVAL: Duration = Duration::from_millis(250);
+const BASE_PAUSE: Duration = Duration::from_secs(60);
 /// Nodes can read each other's clocks in this time.
 const CLOCK_ROUND_TRIP: Duration = Duration::from_millis(50);
 
@@ -95,30 +96,18 @@ impl Partial {
 
 /// One run of the command.
 struct Backup {
+    run: take::Backup,
     cluster: Cluster,
-    store: Store,
-    jobs: u8,
-    id: u64,
-    writer: u32,
-
-    excluded: ExcludedShards,
-    /// The manifest, and when it was last written. Its checkpoints are always durable.
-    manifest: Mutex<(Manifest, Instant)>,
-    /// The manifest's file. It has its own lock, so that leases are renewed while the storage is slow.
-    stored: Mutex<Option<Version>>,
+    store: Arc<Store>,
+    /// How many shards to copy at once.
+    jobs: usize,
+    /// When the manifest was last written, while pages are being copied.
+    saved_at: Mutex<Instant>,
     /// The users and settings that were last written, and the name of their file.
     settings: Mutex<Option<(Settings, String)>>,
-    /// When any job last got a page.
-    paged_at: Mutex<Instant>,
     /// Whether it has made the checkpoint that a signal asked for.
     has_last_checkpoint: AtomicBool,
 }
-
-/// A shard has split before its pages were copied. That happens only while the backup has no lease on
-/// it: just as it begins, or after it has been stopped for minutes.
-#[derive(Debug, thiserror::Error)]
-#[error("a shard has split before it was copied")]
-struct Overtaken;
 
 pub fn backup(args: BackupArgs) -> Result<()> {
     let mut result = try_backup(&args, false);
@@ -147,7 +136,7 @@ fn try_backup(args: &BackupArgs, starts_over: bool) -> Result<()> {
         result
     });
     result.with_context(|| format!("the backup to {} cannot go on", backup.store))?;
-    if let Some(warning) = backup.manifest().0.warning() {
+    if let Some(warning) = backup.run.manifest().warning() {
         println!("{warning}");
         ensure!(args.allow_partial, Partial);
     }
@@ -159,7 +148,7 @@ impl Backup {
     fn open(args: &BackupArgs, starts_over: bool) -> Result<Backup> {
         let patience = Patience::new(args.follow);
         let store = Store::open(args.to.clone())?.with_patience(patience.clone());
-        let (existing, stored) = find_backup_to_resume(&store, args.follow)?.unzip();
+        let (existing, mut stored) = find_backup_to_resume(&store, args.follow)?.unzip();
         store.check_conditions()?;
         let is_new = starts_over || !existing.as_ref().is_some_and(Manifest::has_begun);
         let members = args.cluster.host.follow()?;
@@ -168,28 +157,10 @@ impl Backup {
             existing.as_ref().is_none_or(|it| it.cluster == overview.status.cluster),
             "{store} is not empty, and holds a backup of another cluster; give --to a new one"
         );
-        let cluster = Cluster::new(members, &overview.status, patience);
+        let cluster = Cluster::new(members, &overview.status, patience).near_leaders(&overview);
         let (writer, id) = (random() as u32, existing.as_ref().map_or_else(random, |it| it.id));
         let manifest = existing.filter(|_| !is_new).unwrap_or_else(|| {
-            let files = ShardFiles { copy: ShardCopy::default(), pages: Series::default() };
-            let shards =
-                (0..overview.shards.len()).map(|it| (!down.contains(&it)).then(|| files.clone()));
-            let (cluster, changes) = (overview.status.cluster.clone(), Series::default());
-            let (shards, (checkpoints, seals, pasts, splits, settings)) =
-                (shards.collect(), Default::default());
-            let mut manifest = Manifest {
-                id,
-                cluster,
-                shards,
-                changes,
-                checkpoints,
-                seals,
-                pasts,
-                splits,
-                settings,
-            };
-            manifest.set_slots(overview.slots.clone());
-            manifest
+            Manifest::new(id, overview.status.cluster.clone(), overview.slots.clone(), &down)
         });
         let missing = manifest.missing_shards();
         ensure!(
@@ -199,68 +170,59 @@ impl Backup {
         );
 
         let read =
-            |name: &String| format::read_file(&store, id, name).map(|it| (it.0, name.clone()));
+            |name: &String| Shelf { files: &store, id }.read(name).map(|it| (it.0, name.clone()));
         let settings = Mutex::new(manifest.settings.as_ref().map(read).transpose()?);
+        let store = Arc::new(store);
+        let keeper = Arc::clone(&store);
+        let save = Box::new(move |next: &Manifest| {
+            stored =
+                Some(keeper.replace(MANIFEST, stored.as_ref(), writer, &manifest::encode(next))?);
+            Ok(())
+        });
         let backup = Backup {
-            settings,
+            run: take::Backup::new(manifest, writer, LEASE_SECONDS, save),
+            jobs: args.cluster.jobs.into(),
             cluster,
             store,
-            jobs: args.cluster.jobs,
-            id: manifest.id,
-            writer,
-
-            excluded: ExcludedShards::new(
-                missing.into_iter().map(GroupId).collect(),
-                &manifest.slots(),
-            ),
-            manifest: Mutex::new((manifest, Instant::now())),
-            stored: Mutex::new(stored),
-            paged_at: Mutex::new(Instant::now()),
+            saved_at: Mutex::new(Instant::now()),
+            settings,
             has_last_checkpoint: AtomicBool::new(false),
         };
+        let stage = backup.stage("copied");
         if is_new {
-            backup.begin()?
+            finish_now(backup.run.begin(&backup.crew(&stage)))?;
         } else {
-            backup.resume()?
+            finish_now(backup.run.read_clocks(&backup.crew(&stage)))?;
+            println!("... resuming the backup in {}", backup.store);
         }
-        if let Some(warning) = backup.manifest().0.warning() {
+        if let Some(warning) = backup.run.manifest().warning() {
             backup.store.write(PARTIAL, format!("{warning}\n").as_bytes())?;
         }
         Ok(backup)
-    }
-
-    fn begin(&self) -> Result<()> {
-        // The ID is stored first, so that however many tries fail, they hold one lease between them.
-        self.save(|_| ())?;
-        let grants = self.for_each_shard(&self.stage(), |shard| self.take_lease(shard))?;
-        self.save(|manifest| {
-            for (files, grant) in manifest.shards.iter_mut().flatten().zip(&grants) {
-                files.copy = ShardCopy::new(grant.clone());
-            }
-        })
-    }
-
-    fn resume(&self) -> Result<()> {
-        self.read_clocks(&self.stage())?;
-        println!("... resuming the backup in {}", self.store);
-        Ok(())
     }
 
     /// Copies the pages, and makes a checkpoint. With an `interval`, it goes on making them.
     fn run(&self, interval: Option<Duration>) -> Result<()> {
         if let Err(error) = self.copy_all_pages().and_then(|()| self.make_checkpoint()) {
             if !error.is::<Outage>() {
-                self.save(|_| ()).ok();
+                self.run.save(|_| ()).ok();
             }
             let advice = "run the same command to resume it";
             return Err(if error.is::<Stopped>() { anyhow!("{error}; {advice}") } else { error });
         }
         println!("backed up {} to {}", self.describe(), self.store);
         match interval {
-            Some(interval) => self.follow(interval),
+            Some(interval) => thread::scope(|scope| {
+                let stage = Arc::new(Stage::silent(self.jobs));
+                let bases = Arc::clone(&stage);
+                scope.spawn(move || self.make_bases(&bases));
+                let result = self.follow(interval);
+                stage.cancel();
+                result
+            }),
             None => self.end_with(|_| Lease {
-                backup: self.id,
-                restorable_to: self.restorable_to(),
+                backup: self.run.id,
+                restorable_to: self.run.restorable_to(),
                 ..Lease::default()
             }),
         }
@@ -272,7 +234,7 @@ impl Backup {
             self.cluster.notify(shard, ControlRequest::Lease(lease(shard)));
             Ok(())
         };
-        self.for_each_shard(&self.stage(), tell).map(drop)
+        self.for_each_shard(&self.stage("copied"), tell).map(drop)
     }
 
     /// Makes checkpoints until one has been begun after a signal. It fails if there is no time for that one.
@@ -294,32 +256,73 @@ impl Backup {
         drop(progress);
         println!("stopped, with {}", self.describe());
         self.has_last_checkpoint.store(true, Relaxed);
-        self.end_with(|shard| self.lease(shard))
+        self.end_with(|shard| self.run.lease(shard))
+    }
+
+    /// Copies the users and settings, and every shard's changes up to now.
+    fn make_checkpoint(&self) -> Result<()> {
+        let (settings, stage) = (self.copy_settings()?, self.stage("copied changes of"));
+        finish_now(self.run.make_checkpoint(&self.crew(&stage), Some(settings)))
+    }
+
+    /// Writes the users and settings if they have changed, and returns the name of their file.
+    fn copy_settings(&self) -> Result<String> {
+        let written = &mut *self.settings.lock().expect("no holder panics");
+        let mut settings = Settings::of(&self.cluster, self.run.shards()[0])?;
+        if let Some((earlier, name)) = written {
+            settings = settings.after(earlier);
+            if settings == *earlier {
+                return Ok(name.clone());
+            }
+        }
+        let name = format!("settings-{:016x}", random());
+        Shelf { files: &*self.store, id: self.run.id }.write(&name, &settings)?;
+        *written = Some((settings, name.clone()));
+        Ok(name)
+    }
+
+    /// Makes each base that is due, until the stage is cancelled. No checkpoint waits for one, and the
+    /// backup is whole without them.
+    fn make_bases(&self, stage: &Stage) {
+        let mut pause = BASE_INTERVAL;
+        while stage.goes_on_after(pause) {
+            pause = BASE_INTERVAL;
+            let is_due = self.run.manifest().needs_base();
+            if is_due
+                && let Err(error) = finish_now(self.run.make_base(&self.crew(stage)))
+                && stage.goes_on_after(BASE_INTERVAL)
+            {
+                eprintln!(
+                    "... no new base could be made, so a restore would take longer: {error:#}"
+                );
+                pause = BASE_PAUSE;
+            }
+        }
     }
 
     /// A checkpoint covers only the time that clocks were last seen to show. Renewing the leases has
     /// them read, so that the next one covers this moment.
     fn await_clocks(&self) -> Result<()> {
-        self.read_clocks(&Stage::new("copied changes of", self.round_threads(), None))?;
+        finish_now(self.run.read_clocks(&self.crew(&self.stage("copied changes of"))))?;
         sleep(CLOCK_ROUND_TRIP);
         Ok(())
     }
 
     fn describe(&self) -> String {
-        let manifest = &self.manifest().0;
+        let manifest = self.run.manifest();
         let [_, latest] = manifest.checkpoints.expect("one has been made");
-        let partial = if self.excluded.shards.is_empty() { "" } else { " (PARTIAL)" };
+        let partial = if self.run.excluded.shards.is_empty() { "" } else { " (PARTIAL)" };
         let (bytes, shards) =
-            (ByteSize(manifest.bytes()), manifest.seals.len() - self.excluded.shards.len());
+            (ByteSize(manifest.bytes()), manifest.seals.len() - self.run.excluded.shards.len());
         format!("{bytes} of {shards} shards{partial} as of {}", format_time(latest.time))
     }
 
     fn copy_all_pages(&self) -> Result<()> {
-        let stage = Stage::new("copied", self.jobs.saturating_mul(PINS_PER_JOB), None);
+        let stage = Stage::new("copied", self.jobs * PINS_PER_JOB, None);
         let jobs = Semaphore::new(self.jobs);
         let copy = |shard| {
-            let Some(bookmark) = self.progress_of(shard).0.copy.bookmark() else { return Ok(()) };
-            self.cluster.notify(shard, self.export_request(bookmark));
+            let Some(request) = self.run.page_request(shard) else { return Ok(()) };
+            self.cluster.notify(shard, request);
             jobs.with_permit(|| self.copy_pages(shard, &stage))
         };
         self.for_each_shard(&stage, copy).map(drop)
@@ -327,110 +330,18 @@ impl Backup {
 
     /// Copies the rest of one shard's pages.
     fn copy_pages(&self, shard: usize, stage: &Stage) -> Result<()> {
-        let (mut files, _) = self.progress_of(shard);
-        let (mut pages, mut bytes) = (Pages::new(), 0);
-        while let Some(bookmark) = files.copy.bookmark() {
-            let page = self.export(shard, bookmark)?;
-            ensure!(page.at >= files.copy.start, explain(shard, LogGap::Rebuilt));
-            self.manifest().0.seals[shard].add(page.seal);
-            files.copy.add_page(&page);
-            let size = codec::encoded_size(&page.entries);
-            stage.add_bytes(size);
-            bytes += size;
-            pages.push((page.at, page.entries));
-            if bytes >= FILE_BYTES || page.next.is_none() {
-                let name = files.pages.push(&format::shard_series(shard), self.writer);
-                files.pages.bytes += self.write_file(&name, &pages)?;
-                (pages, bytes) = (Pages::new(), 0);
-                self.record_pages(shard, files.clone())?;
+        let waits_for_ever = self.cluster.patience.waits_for_ever;
+        while self.run.page_request(shard).is_some() {
+            let ask = || finish_now(self.run.copy_pages(&self.crew(stage), shard));
+            await_pages(shard, ask, || stage.progressed_at(), waits_for_ever, Instant::now)?;
+            let mut saved_at = self.saved_at.lock().expect("no holder panics");
+            if saved_at.elapsed() >= SAVE_INTERVAL {
+                *saved_at = Instant::now();
+                drop(saved_at);
+                self.run.save(|_| ())?;
             }
         }
         Ok(())
-    }
-
-    fn export_request(&self, bookmark: Blob) -> ControlRequest {
-        ControlRequest::Export(Export {
-            backup: self.id,
-            bookmark,
-            excluded: self.excluded.clone(),
-        })
-    }
-
-    fn export(&self, shard: usize, bookmark: Blob) -> Result<Page> {
-        let mut fetch = PageFetch::new(self.export_request(bookmark));
-        let on_piece = || *self.paged_at.lock().expect("no holder panics") = Instant::now();
-        let ask = || self.cluster.fetch(shard, &mut fetch, on_piece);
-        await_page(shard, ask, &self.paged_at, self.cluster.patience.waits_for_ever, Instant::now)
-    }
-
-    fn record_pages(&self, shard: usize, files: ShardFiles) -> Result<()> {
-        let is_due = {
-            let (manifest, written) = &mut *self.manifest();
-            manifest.shards[shard] = Some(files);
-            let is_due = written.elapsed() >= SAVE_INTERVAL;
-            if is_due {
-                *written = Instant::now();
-            }
-            is_due
-        };
-        if is_due { self.save(|_| ()) } else { Ok(()) }
-    }
-
-    /// Returns the file's size.
-    fn write_file(&self, name: &str, value: &impl Serialize) -> Result<u64> {
-        let contents = format::encode_file(self.id, name, value);
-        self.store.write(name, &contents).map(|()| contents.len() as u64)
-    }
-
-    /// Writes the manifest with a change, which takes effect here only once it is durable.
-    fn save(&self, change: impl Fn(&mut Manifest)) -> Result<()> {
-        let mut stored = self.stored.lock().expect("no holder panics");
-        let mut next = self.manifest().0.clone();
-        change(&mut next);
-        let contents = next.encode();
-        *stored = Some(self.store.replace(MANIFEST, stored.as_ref(), self.writer, &contents)?);
-        change(&mut self.manifest().0);
-        Ok(())
-    }
-
-    /// Takes or renews a lease, and checks that the shard still continues what has been copied.
-    fn take_lease(&self, shard: usize) -> Result<LeaseGrant> {
-        let grant = match self.cluster.send(shard, ControlRequest::Lease(self.lease(shard)))? {
-            ControlResponse::Leased(grant) => *grant,
-            ControlResponse::Full => bail!("too many backups have begun in the last few minutes"),
-            other => return Err(unexpected(shard, other)),
-        };
-        let (ShardFiles { copy, .. }, after) = self.progress_of(shard);
-        self.note_splits(shard, &grant)?;
-        if copy != ShardCopy::default() {
-            copy.check(grant.status, Position::end_of(after)).map_err(|gap| explain(shard, gap))?;
-            ensure!(
-                self.excluded.shards.is_empty() || !copy.may_lack_commit(&grant),
-                "a shard that it leaves out has come back, and has settled transactions that it \
-                 lacks; give --to a new one, which can then be complete"
-            );
-        }
-        let is_same_past = self.manifest().0.seals[shard].confirm(&grant.epochs);
-        ensure!(is_same_past, explain(shard, LogGap::Rebuilt));
-        Ok(grant)
-    }
-
-    /// Follows the shards that have been split from this one too, from the latest checkpoint on.
-    fn note_splits(&self, shard: usize, grant: &LeaseGrant) -> Result<()> {
-        let manifest = &mut self.manifest().0;
-        if !grant.children.is_empty() && !grant.is_within(&manifest.slots()) {
-            ensure!(manifest.checkpoints.is_some(), Overtaken);
-            manifest.set_slots(grant.extend(GroupId(shard as u16), manifest.slots()));
-        }
-        Ok(())
-    }
-
-    /// The shards that are not left out, in order.
-    fn shards(&self) -> Vec<usize> {
-        let manifest = &self.manifest().0;
-        (0..manifest.seals.len())
-            .filter(|&it| manifest.shards[manifest.copied_as(it)].is_some())
-            .collect()
     }
 
     /// Keeps every lease alive while pages are copied, and while one shard holds a checkpoint up.
@@ -445,14 +356,14 @@ impl Backup {
         } else {
             RENEWAL_INTERVAL
         }) {
-            known.extend(self.shards().into_iter().map(|shard| (shard, shard)));
+            known.extend(self.run.shards().into_iter().map(|shard| (shard, shard)));
             let shards: Vec<_> = known.clone().into_iter().collect();
             renewed = shards.len();
             let batches = shards.chunks(shards.len().div_ceil(RENEWAL_BATCHES));
             let known = &Mutex::new(&mut known);
             let renew = |(shard, ancestor)| {
                 let response =
-                    self.cluster.notify(shard, ControlRequest::Lease(self.lease(ancestor)));
+                    self.cluster.notify(shard, ControlRequest::Lease(self.run.lease(ancestor)));
                 if let Some(ControlResponse::Leased(grant)) = response {
                     let children =
                         grant.children.iter().map(|(it, _)| (usize::from(it.0), ancestor));
@@ -467,43 +378,14 @@ impl Backup {
         }
     }
 
-    fn lease(&self, shard: usize) -> Lease {
-        let (_, keep_after) = self.progress_of(shard);
-        let epochs_from = self.manifest().0.seals[shard].earliest().min(keep_after);
-        let restorable_to = self.restorable_to();
-        let (seconds, begins) = (LEASE_SECONDS, !self.manifest().0.has_begun());
-        Lease { backup: self.id, keep_after, epochs_from, seconds, restorable_to, begins }
+    fn crew<'a>(&'a self, stage: &'a Stage) -> Crew<'a> {
+        Crew { files: &*self.store, cluster: Some(&self.cluster), stage }
     }
 
-    /// What the shards report as the backup's age. A partial backup must not silence an alert.
-    fn restorable_to(&self) -> Option<UnixMillis> {
-        let checkpoints = self.manifest().0.checkpoints;
-        checkpoints.filter(|_| self.excluded.shards.is_empty()).map(|[_, latest]| latest.time)
-    }
-
-    /// A shard's pages so far, and the timestamp after which the backup lacks its changes.
-    fn progress_of(&self, shard: usize) -> (ShardFiles, Timestamp) {
-        let manifest = &self.manifest().0;
-        let ancestor = manifest.copied_as(shard);
-        let mut files = manifest.shards[ancestor].clone().expect("the shard is not left out");
-        if shard != ancestor {
-            files.copy = files.copy.for_child();
-        }
-        let after = manifest.checkpoints.map_or(files.copy.start, |[_, latest]| latest.at);
-        (files, after)
-    }
-
-    fn manifest(&self) -> MutexGuard<'_, (Manifest, Instant)> {
-        self.manifest.lock().expect("no holder panics")
-    }
-
-    fn stage(&self) -> Stage {
-        Stage::new("copied", self.round_threads(), None)
-    }
-
-    fn round_threads(&self) -> u8 {
-        let threads = self.manifest().0.seals.len() / SHARDS_PER_THREAD;
-        self.jobs.max(threads.try_into().unwrap_or(u8::MAX))
+    /// That of a round, which asks every shard for little.
+    fn stage(&self, verb: &'static str) -> Stage {
+        let threads = self.run.manifest().seals.len() / SHARDS_PER_THREAD;
+        Stage::new(verb, self.jobs.max(threads.min(MOST_ROUND_THREADS)), None)
     }
 
     fn for_each_shard<T: Send>(
@@ -511,49 +393,32 @@ impl Backup {
         stage: &Stage,
         job: impl Fn(usize) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
-        let shards = self.shards();
+        let shards = self.run.shards();
         stage.run(shards.len(), "shards", |place| job(shards[place]))
     }
 }
 
-/// The changes that have yet to be written, and the segments that have been.
-#[derive(Default)]
-struct OpenSegment {
-    segment: Segment,
-    bytes: usize,
-    series: Series,
-}
-
-/// Asks until a shard gives a page. `paged_at` is when any job last got one.
-fn await_page(
+/// Asks until a shard gives some pages. `paged_at` is when any job last got one.
+fn await_pages(
     shard: usize,
-    mut ask: impl FnMut() -> Result<ControlResponse>,
-    paged_at: &Mutex<Instant>,
+    mut ask: impl FnMut() -> Result<bool>,
+    paged_at: impl Fn() -> Instant,
     waits_for_ever: bool,
     now: impl Fn() -> Instant,
-) -> Result<Page> {
+) -> Result<()> {
     let mut deadline = now() + TIMEOUT;
-    let paged_at = || paged_at.lock().expect("no holder panics");
-    loop {
+    while !ask()? {
         // A pin may lapse again and again while its job waits behind the pages of the others.
-        deadline = deadline.max(*paged_at() + TIMEOUT);
+        deadline = deadline.max(paged_at() + TIMEOUT);
         if deadline <= now() {
             let complaint = format!("shard {shard} could make no snapshot for a minute");
             ensure!(waits_for_ever, "{complaint}; run the same command to resume");
             eprintln!("... {complaint}; still trying");
             deadline = now() + TIMEOUT;
         }
-        match ask()? {
-            ControlResponse::Page(page) => {
-                *paged_at() = now();
-                return Ok(page);
-            }
-            ControlResponse::Done => {}
-            ControlResponse::Lost | ControlResponse::Full => sleep(POLL_INTERVAL),
-            ControlResponse::Occupied => bail!("the cluster is being restored"),
-            other => return Err(unexpected(shard, other)),
-        }
+        sleep(POLL_INTERVAL);
     }
+    Ok(())
 }
 
 /// Returns `None` if the store is empty. A finished backup is resumed only by `--follow`.
@@ -586,59 +451,36 @@ fn find_down_shards(members: &Members, is_new: bool) -> Result<(Overview, Vec<us
     }
 }
 
-fn explain(shard: usize, gap: LogGap) -> anyhow::Error {
-    let cause = match gap {
-        LogGap::Truncated => "no longer has the changes that the backup lacks",
-        LogGap::Rebuilt => "was recovered or put back to older disks, and may have lost changes",
-    };
-    anyhow!("shard {shard} {cause}; keep this backup if it was finished, and give --to a new one")
-}
-
-fn unexpected(shard: usize, response: ControlResponse) -> anyhow::Error {
-    anyhow!("shard {shard} answered {response:?}; use the release that the node runs")
-}
-
-fn random() -> u64 {
-    RandomState::new().hash_one(())
-}
-
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
 
     use super::*;
 
-    /// A shard gives this response every 25 seconds, and a page only after five minutes. Returns how
-    /// the wait for that page ended, and after how many seconds.
-    fn wait(response: ControlResponse, follows: bool, others_get_pages: bool) -> (Result<()>, u64) {
+    /// A shard gives nothing every 25 seconds, and pages only after five minutes. Returns how
+    /// the wait for those ended, and after how many seconds.
+    fn wait(follows: bool, others_get_pages: bool) -> (Result<()>, u64) {
         let (began, seconds) = (Instant::now(), Cell::new(0));
         let now = || began + Duration::from_secs(seconds.get());
-        let paged_at = Mutex::new(began);
         let ask = || {
             seconds.set(seconds.get() + 25);
-            if others_get_pages {
-                *paged_at.lock().unwrap() = now();
-            }
-            let (at, entries, next, seal, retention_cutoff) = Default::default();
-            let page = ControlResponse::Page(Page { at, entries, next, seal, retention_cutoff });
-            Ok(if seconds.get() < 300 { response.clone() } else { page })
+            Ok(seconds.get() >= 300)
         };
-        (await_page(7, ask, &paged_at, follows, now).map(drop), seconds.get())
+        let paged_at = || if others_get_pages { now() } else { began };
+        (await_pages(7, ask, paged_at, follows, now), seconds.get())
     }
 
     #[test]
     fn a_backup_that_gets_no_snapshot_for_a_minute_fails_and_says_so() {
-        for response in [ControlResponse::Done, ControlResponse::Lost, ControlResponse::Full] {
-            let (result, seconds) = wait(response, false, false);
-            let error = result.unwrap_err().to_string();
-            assert!(error.starts_with("shard 7 could make no snapshot for a minute"), "{error}");
-            assert_eq!(seconds, 75);
-        }
+        let (result, seconds) = wait(false, false);
+        let error = result.unwrap_err().to_string();
+        assert!(error.starts_with("shard 7 could make no snapshot for a minute"), "{error}");
+        assert_eq!(seconds, 75);
     }
 
     #[test]
     fn it_goes_on_if_it_is_continuous_or_its_other_jobs_get_pages() {
-        assert!(matches!(wait(ControlResponse::Done, true, false), (Ok(()), 300)));
-        assert!(matches!(wait(ControlResponse::Done, false, true), (Ok(()), 300)));
+        assert!(matches!(wait(true, false), (Ok(()), 300)));
+        assert!(matches!(wait(false, true), (Ok(()), 300)));
     }
 }

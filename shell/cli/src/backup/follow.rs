@@ -2,36 +2,28 @@
 //!
 //! The command keeps nothing. The shards say where they are, so it can be killed and run anywhere else.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    hash::{BuildHasher, RandomState},
-    sync::Mutex,
-    thread::sleep,
-    time::Duration,
-};
+use std::{collections::BTreeSet, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use tallyport_backup::{
+    files::Missing,
+    finish_now,
+    format::Catalog,
+    stage::{DisksFull, Fenced, Round},
+};
 use tallyport_model::{
     SlotMap,
-    backup::{
-        Patches,
-        standby::{
-            self, Chunk, Item, Mark, PROMOTION, RestoreReport, SettingsOrder, StandbyOrder, settle,
-        },
-    },
-    control::{Content, ControlResponse, Entry},
-    history::KeyChanges,
+    backup::standby::{Mark, PROMOTION, RestoreReport, SettingsOrder, StandbyOrder, settle},
 };
 
 use super::{
     authority::{Authority, provenance, void_earlier_edits},
     cluster::Cluster,
-    describe_lag,
-    format::{CHANGES, Missing},
-    format_time,
+    crew::random,
+    describe_lag, format_time,
     jobs::Stage,
-    replay::{Reader, SEGMENTS_AT_ONCE},
-    standby::{Fenced, Standby, report_in, reports},
+    replay::Reader,
+    standby::{Standby, reports},
 };
 use crate::progress::Progress;
 
@@ -41,21 +33,6 @@ const MANIFEST_INTERVAL: Duration = Duration::from_millis(200);
 const PAUSE: Duration = Duration::from_secs(1);
 /// A follower that has changed nothing on any shard for this long is taken to have stopped.
 const SILENCE: Duration = Duration::from_secs(15);
-
-/// What one segment has for one of the standby's shards.
-#[derive(Default)]
-struct Share {
-    outcomes: Vec<Item>,
-    keys: Vec<KeyChanges>,
-}
-
-/// One shard's part of the round that is being staged.
-#[derive(Default)]
-struct Outgoing {
-    /// In the order of their segments.
-    unsent: Vec<Share>,
-    chunks: u32,
-}
 
 struct Follower<'a> {
     standby: Standby<'a>,
@@ -91,7 +68,7 @@ pub fn follow(
 
     // Two commands that start together differ in the lower half, and that of a newer backup wins.
     let step = 1 + u64::from(began > followed);
-    let epoch = ((latest.epoch >> 32) + step) << 32 | RandomState::new().hash_one(()) >> 32;
+    let epoch = ((latest.epoch >> 32) + step) << 32 | random() >> 32;
     let standby = Standby { cluster, id, epoch };
     end_if_promoted((Follower { standby, slots, reader, copies_settings }).run())
 }
@@ -138,7 +115,7 @@ impl Follower<'_> {
             let (to, settings) = (self.reader.mark(), &self.reader.manifest.settings);
             // Whoever takes over applies a round that has been staged, so its settings come first.
             if self.copies_settings && to >= applied && *settings != given_settings {
-                let new = self.await_file(|| self.reader.settings())?;
+                let new = self.wait_out(|| self.reader.settings())?;
                 new.map_or(Ok(()), |new| new.give_to(authority, true))?;
                 given_settings.clone_from(settings);
             }
@@ -171,11 +148,13 @@ impl Follower<'_> {
         self.standby.state_in(&self.standby.order(0, fence)?).map(drop)
     }
 
-    /// A copy of a backup in another region may get the manifest before the files that it names.
-    fn await_file<T>(&self, read: impl Fn() -> Result<T>) -> Result<T> {
+    /// A copy of a backup in another region may get the manifest before the files that it names, and a full disk may
+    /// be given room.
+    fn wait_out<T>(&self, work: impl Fn() -> Result<T>) -> Result<T> {
         loop {
-            match read() {
+            match work() {
                 Err(error) if error.is::<Missing>() => eprintln!("... {error}; still trying"),
+                Err(error) if error.is::<DisksFull>() => eprintln!("... {error}"),
                 result => return result,
             }
             self.note_cycles(0)?;
@@ -183,93 +162,19 @@ impl Follower<'_> {
         }
     }
 
-    /// Stages the round between two checkpoints on every shard whose mark is `from`, a few segments at a time.
+    /// Stages the round between two checkpoints on every shard whose mark is `from`.
     fn stage(&self, marks: &[Mark], from: Mark, to: Mark) -> Result<()> {
-        let first = first_segment(&self.reader, from)?;
-        let names = self.reader.manifest.changes.names_from(CHANGES, first);
-        let stage = Stage::new("staged", self.reader.jobs, None);
-        let mut shards: Vec<Mutex<Outgoing>> =
-            self.slots.shards().map(|_| Mutex::default()).collect();
-        let mut rest = &names[..];
-        loop {
-            let window;
-            (window, rest) = rest.split_at(rest.len().min(SEGMENTS_AT_ONCE));
-            let read = |it: usize| self.read_shares(&window[it], from, &stage);
-            for (shard, share) in stage.run(window.len(), "segments", read)?.into_iter().flatten() {
-                shards[shard].get_mut().expect("no holder panics").unsent.push(share);
-            }
-            stage.run(shards.len(), "shards", |shard| {
-                let outgoing = &mut *shards[shard].lock().expect("no holder panics");
-                let unsent = std::mem::take(&mut outgoing.unsent);
-                if marks[shard] != from {
-                    return Ok(());
-                }
-                let mut chunks = chunks_of(unsent)?;
-                chunks.resize(chunks.len().max(rest.is_empty().into()), Vec::new());
-                let (epoch, end) = (self.standby.epoch, outgoing.chunks + chunks.len() as u32);
-                for (number, items) in (outgoing.chunks..).zip(chunks) {
-                    let is_last = rest.is_empty() && number + 1 == end;
-                    self.send(shard, Chunk { epoch, from, to, number, is_last, items })?;
-                }
-                outgoing.chunks = end;
-                Ok(())
-            })?;
-            if rest.is_empty() {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Divides a segment's changes after a checkpoint among the standby's shards.
-    fn read_shares(
-        &self,
-        name: &str,
-        after: Mark,
-        stage: &Stage,
-    ) -> Result<BTreeMap<usize, Share>> {
-        let (segment, _) = self.await_file(|| self.reader.read_segment(name, stage))?;
-        let home = |name: &[u8]| usize::from(self.slots.owner_of_key(name).0);
-        let mut shares = BTreeMap::<usize, Share>::new();
-        let parts = segment.changes.into_iter().flat_map(|(_, parts)| parts);
-        for part in parts.filter(|part| part.position.at > after.at) {
-            if let Some((name, receipt)) = part.receipt {
-                let outcomes = &mut shares.entry(home(&name)).or_default().outcomes;
-                outcomes.push(Item::Outcome(Entry { name, content: Content::Receipt(receipt) }));
-            }
-            for changes in part.keys {
-                shares.entry(home(&changes.key)).or_default().keys.push(changes);
-            }
-        }
-        Ok(shares)
-    }
-
-    fn send(&self, shard: usize, chunk: Chunk) -> Result<()> {
-        let header = Chunk { items: Vec::new(), ..chunk };
-        let request = self.standby.request(StandbyOrder::Stage(chunk.into()));
-        let mut response = self.standby.cluster.send_again(shard, &request)?;
-        while response == ControlResponse::Full {
-            eprintln!("... shard {shard}'s disks are full; free some space");
-            self.note_cycles(0)?;
-            sleep(PAUSE);
-            response = self.standby.cluster.send_again(shard, &request)?;
-        }
-        let state = self.standby.state_in(&report_in(shard, response)?)?;
-        ensure!(
-            state.has(&header),
-            "shard {shard} has lost part of its log; run the command again"
+        let (follower, segments) =
+            (self.standby.follower(), first_segment(&self.reader, from)?..to.segments);
+        let (round, stage) =
+            (Round { follower, from, to, segments }, Stage::new("staged", self.reader.jobs, None));
+        let (crew, catalog) = (
+            self.reader.crew(Some(self.standby.cluster), &stage),
+            Catalog::new(&self.reader.manifest),
         );
-        Ok(())
+        let shards: Vec<_> = (0..marks.len()).filter(|&shard| marks[shard] == from).collect();
+        self.wait_out(|| finish_now(round.stage(&crew, &catalog, (&self.slots, &shards))))
     }
-}
-
-fn chunks_of(shares: Vec<Share>) -> Result<Vec<Vec<Item>>> {
-    let (mut outcomes, mut patches) = (Vec::new(), Patches::default());
-    for share in shares {
-        outcomes.push(share.outcomes);
-        share.keys.into_iter().for_each(|changes| patches.add(changes));
-    }
-    let patches = patches.finish().context("the backup's changes do not fit together")?;
-    Ok(standby::divide(patches.into_iter().map(Item::Patch).chain(outcomes.into_iter().flatten())))
 }
 
 /// The first segment that can have changes after a checkpoint, if the backup has all of those. It may be

@@ -7,34 +7,39 @@
 //! shard's number. The manifest has each file's length and last checksum.
 
 use std::{
+    collections::BTreeMap,
+    fmt,
     fs::File,
     io::Read,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tallyport_backup::{
+    files::{Files, Shelf},
+    format::{Checkpoint, Layout, Manifest, Pages, Series, ShardFiles, shard_series},
+};
 use tallyport_model::{
-    Timestamp,
-    backup::ShardCopy,
-    codec,
-    control::Entry,
+    Timestamp, codec,
     history::{Fingerprints, Seals},
     step::UnixMillis,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::format::{
-    Checkpoint, Manifest, Series, ShardFiles, damaged_manifest, decode_manifest, version_of,
-};
+use super::manifest::{self, damaged_manifest, decode_manifest, version_of};
 
 pub const VERSION: u64 = 1;
 /// No shard sent a page nearly so large, so a greater length is damage.
 const MAX_PAGE_BYTES: usize = 8 << 20;
 
+/// A backup of format 1, which shows each of its pages as a file of today's format.
 pub struct LegacyBackup {
     directory: PathBuf,
-    manifest: LegacyManifest,
+    id: u64,
+    /// For each such file, its shard, and the page's offset and length.
+    pages: BTreeMap<String, (usize, u64, usize)>,
 }
 
 #[derive(Deserialize)]
@@ -95,9 +100,10 @@ pub fn upgrade_manifest(text: &[u8]) -> Result<Manifest> {
             ThirdManifest { id, cluster, shards, changes, checkpoints, seals: Vec::new() }
         }
         3 => decode_manifest(3, text)?,
-        _ => return Manifest::decode(text),
+        _ => return manifest::decode(text),
     };
     let pasts = Fingerprints::unknown_through(checkpoints.map_or(Timestamp(0), |[_, it]| it.at));
+    let (layout, splits, settings) = (Layout::of_old(&changes), None, None);
     Ok(Manifest {
         id,
         cluster,
@@ -106,58 +112,43 @@ pub fn upgrade_manifest(text: &[u8]) -> Result<Manifest> {
         checkpoints,
         seals,
         pasts,
-        splits: None,
-        settings: None,
+        splits,
+        settings,
+        layout,
     })
 }
 
 impl LegacyBackup {
-    pub fn open(directory: &Path, manifest: &[u8]) -> Result<LegacyBackup> {
+    /// Checks every byte, and returns the manifest in today's form too.
+    pub fn open(directory: &Path, manifest: &[u8]) -> Result<(LegacyBackup, Manifest)> {
         let ManifestFile { checksum, backup } =
             serde_json::from_slice(manifest).with_context(damaged_manifest)?;
         ensure!(checksum == xxh3_64(&codec::encode(&backup)), damaged_manifest());
-        Ok(LegacyBackup { directory: directory.into(), manifest: backup })
-    }
-
-    /// The manifest in today's form. It names no files, since [`LegacyBackup::read_pages`] finds them.
-    pub fn manifest(&self) -> Result<Manifest> {
-        let LegacyManifest { id, taken, retention_cutoff, files, partial_without_shards } =
-            &self.manifest;
+        let LegacyManifest { id, taken, retention_cutoff, files, partial_without_shards } = backup;
+        let mut legacy = LegacyBackup { directory: directory.into(), id, pages: BTreeMap::new() };
         let shard = |(shard, file): (u16, &FileSummary)| {
-            let mut pages = Series::default();
-            pages.bytes = file.bytes;
-            let files = ShardFiles { copy: ShardCopy::default(), pages };
-            (!partial_without_shards.contains(&shard)).then_some(files)
+            let is_copied = !partial_without_shards.contains(&shard);
+            let pages = is_copied.then(|| legacy.find_pages(shard.into(), file)).transpose()?;
+            Ok(pages.map(|pages| ShardFiles { pages, ..ShardFiles::default() }))
         };
+        let shards = (0..).zip(&files).map(shard).collect::<Result<_>>()?;
         let time = taken.parse::<jiff::Timestamp>()?.as_millisecond();
-        let checkpoint = Checkpoint { at: Timestamp(0), time, retention_cutoff: *retention_cutoff };
-        Ok(Manifest {
-            seals: Vec::new(),
-            pasts: Fingerprints::default(),
-            splits: None,
-            settings: None,
-            id: *id,
-            cluster: None,
-            shards: (0..).zip(files).map(shard).collect(),
-            changes: Series::default(),
-            checkpoints: Some([checkpoint; 2]),
-        })
+        let checkpoints = Some([Checkpoint { at: Timestamp(0), time, retention_cutoff }; 2]);
+        Ok((legacy, Manifest { id, shards, checkpoints, ..Manifest::default() }))
     }
 
-    /// Hands each of a shard's pages to `take`, with its size, once it has passed its checksum.
-    pub fn read_pages(
-        &self,
-        shard: usize,
-        mut take: impl FnMut(Vec<Entry>, usize) -> Result<()>,
-    ) -> Result<()> {
-        let path = self.directory.join(format!("shard-{shard:05}.pages"));
+    fn path(&self, shard: usize) -> PathBuf {
+        self.directory.join(format!("shard-{shard:05}.pages"))
+    }
+
+    fn find_pages(&mut self, shard: usize, expected: &FileSummary) -> Result<Series> {
+        let path = self.path(shard);
         let damaged = || format!("{} is damaged or cut short", path.display());
         let mut file =
             File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let expected = &self.manifest.files[shard];
         ensure!(file.metadata()?.len() == expected.bytes, damaged());
-        let (mut checksum, mut read) = (self.manifest.id.wrapping_add(shard as u64), 0);
-        while read < expected.bytes {
+        let (mut checksum, mut series) = (self.id.wrapping_add(shard as u64), Series::default());
+        while series.bytes < expected.bytes {
             let (mut length, mut stored) = ([0; 4], [0; 8]);
             file.read_exact(&mut length).and(file.read_exact(&mut stored)).with_context(damaged)?;
             let length = u32::from_le_bytes(length) as usize;
@@ -166,11 +157,34 @@ impl LegacyBackup {
             file.read_exact(&mut page).with_context(damaged)?;
             checksum = xxh3_64_with_seed(&page, checksum);
             ensure!(checksum.to_le_bytes() == stored, damaged());
-            let size = size_of::<u32>() + size_of::<u64>() + length;
-            read += size as u64;
-            take(codec::decode(&page).with_context(damaged)?, size)?;
+            let offset = series.bytes + (size_of::<u32>() + size_of::<u64>()) as u64;
+            self.pages.insert(series.push(&shard_series(shard), 0), (shard, offset, length));
+            series.bytes = offset + length as u64;
         }
         ensure!(checksum == expected.checksum, damaged());
-        Ok(())
+        Ok(series)
+    }
+}
+
+impl Files for LegacyBackup {
+    fn write(&self, _: &str, _: &[u8]) -> Result<()> {
+        bail!("a backup of format 1 cannot be continued")
+    }
+
+    fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let Some(&(shard, offset, length)) = self.pages.get(name) else { return Ok(None) };
+        let (path, mut page) = (self.path(shard), vec![0; length]);
+        let read = File::open(&path).and_then(|file| file.read_exact_at(&mut page, offset));
+        read.with_context(|| format!("cannot read {}", path.display()))?;
+        let entries =
+            codec::decode(&page).with_context(|| format!("{} is damaged", path.display()))?;
+        let pages: Pages = vec![(Timestamp(0), entries)];
+        Ok(Some(Shelf { files: self, id: self.id }.contents(name, &codec::encode(&pages))))
+    }
+}
+
+impl fmt::Display for LegacyBackup {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.directory.display().fmt(formatter)
     }
 }

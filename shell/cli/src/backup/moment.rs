@@ -1,14 +1,23 @@
 //! Checking a backup, and choosing the prefix of its feed that is restored.
 //!
 //! [`Timeline`] has the rules for a time. A backup's changes do not fit in memory, so it is shown only
-//! the commits that can decide the matter. One pass over the segments says which those are.
+//! the commits that can decide the matter. What the segments say of each piece shows where those are.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     sync::Mutex,
 };
 
 use anyhow::{Result, anyhow, ensure};
+use tallyport_backup::{
+    Host, Job, Verify,
+    bases::Base,
+    changes::{Piece, Span, Summary},
+    finish_now,
+    format::{BASES, Catalog, shard_series},
+    replay::{self, Source},
+};
 use tallyport_model::{
     ClusterId,
     backup::{Dated, Timeline, UNKNOWN_TIME},
@@ -16,17 +25,16 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use super::{
-    format::{self, CHANGES, Segment},
-    format_time,
-    jobs::Stage,
-    replay::Reader,
-};
+use super::{cluster::Cluster, crew::Crew, format_time, jobs::Stage, replay::Reader};
 
 /// A commit that is dated this long after the backup's latest checkpoint was dated by a wrong clock.
 const MISDATED_MILLIS: UnixMillis = 600_000;
 /// A refusal looks at so many parts on each side of the end, for times and cursors to name.
 const SEARCHED_PARTS: usize = 200_000;
+/// One job checks so many files.
+const FILES_PER_JOB: usize = 16;
+/// However little memory is allowed, each job sorts changes in so much.
+const LEAST_MEMORY: u64 = 256 << 10;
 
 /// Where a restore is asked to end.
 #[derive(Debug, Clone, Copy)]
@@ -40,6 +48,7 @@ pub enum Until {
 /// The state to restore, which is that after a prefix of the feed.
 pub struct Moment {
     /// The last position that is restored.
+    #[allow(dead_code)]
     pub last: Position,
     /// The last transaction that is restored from the changes. Unlike `last`, it stays the same
     /// while the backup grows.
@@ -48,28 +57,28 @@ pub struct Moment {
     pub retention_cutoff: UnixMillis,
     /// If an end was asked for, the lines that name the transactions on both sides of it.
     pub edges: Option<String>,
-    /// The segments that have changes up to there.
-    pub segments: Vec<String>,
-    pub bytes: u64,
+    /// Where each shard's entries are.
+    pub sources: Vec<Source>,
 }
 
-/// The first and the last of some positions.
-type Span = Option<(Position, Position)>;
+impl Moment {
+    /// The stage of a command that reads the sources.
+    pub fn stage(&self, verb: &'static str, jobs: usize) -> Stage {
+        Stage::new(verb, jobs, Some(self.sources.iter().map(Source::bytes).sum()))
+    }
 
-/// What choosing a moment needs to know of one segment.
-struct Summary {
-    name: String,
-    span: Span,
-    /// Of the transactions that the feed shows.
-    visible: Span,
-    /// The last part that [can count against](Dated::is_suspect) the time to restore.
-    last_suspect: Option<Position>,
-    bytes: usize,
+    /// What each of so many jobs may take of this memory.
+    pub fn share_of(&self, memory: u64, jobs: usize) -> usize {
+        (memory / self.sources.len().clamp(1, jobs) as u64).max(LEAST_MEMORY) as usize
+    }
 }
 
-/// A backup whose segments have all been read once.
+/// A backup whose files have all been checked.
 struct Search<'a> {
     reader: &'a Reader,
+    crew: Crew<'a>,
+    catalog: Catalog<'a>,
+    /// That of each segment.
     summaries: Vec<Summary>,
     /// The pages were copied by this position, so no restore can end before it.
     floor: Position,
@@ -78,7 +87,17 @@ struct Search<'a> {
 }
 
 /// Checks every byte of a backup, and finds the moment to restore.
+#[allow(dead_code)]
 pub fn choose(reader: &Reader, until: Option<Until>) -> Result<Moment> {
+    choose_with(reader, None, until)
+}
+
+/// As [`choose`], with the help of a cluster's nodes if they may read the backup.
+pub fn choose_with(
+    reader: &Reader,
+    cluster: Option<&Cluster>,
+    until: Option<Until>,
+) -> Result<Moment> {
     let [first, latest] = reader.checkpoints;
     let newest_page = reader.manifest.shards.iter().flatten().map(|it| it.copy.newest()).max();
     let floor = Position::end_of(newest_page.unwrap_or_default());
@@ -95,7 +114,8 @@ pub fn choose(reader: &Reader, until: Option<Until>) -> Result<Moment> {
         format_time(latest.time)
     );
 
-    let search = Search::run(reader, floor, time)?;
+    let stage = Stage::new("checked", reader.jobs, Some(reader.manifest.bytes()));
+    let search = Search::run(reader, reader.crew(cluster, &stage), floor, time)?;
     let late = search.first_late.values().map(|it| it.position.previous()).min();
     let last = late.or(cursor).unwrap_or(ceiling);
     let (last_change, _) = search.around(last, |it| it.span, |_| true)?;
@@ -108,15 +128,20 @@ pub fn choose(reader: &Reader, until: Option<Until>) -> Result<Moment> {
     // Only the pages can lack outcomes, and any later cutoff may be from after the chosen end.
     let retention_cutoff = if until.is_some() { first } else { latest }.retention_cutoff;
     let is_needed = |it: &Summary| it.span.is_some_and(|(first, _)| first <= last);
-    let (needed, rest): (Vec<_>, Vec<_>) = search.summaries.into_iter().partition(is_needed);
+    let end = search.summaries.iter().rposition(is_needed).map_or(0, |it| it as u64 + 1);
+    let quiet = Stage::silent(reader.jobs);
     Ok(Moment {
         last,
         last_change,
         time: time.or(kept_time).unwrap_or(latest.time),
         retention_cutoff,
         edges: edges.map(|(lines, _)| lines),
-        segments: needed.into_iter().map(|it| it.name).collect(),
-        bytes: reader.manifest.bytes().saturating_sub(rest.iter().map(|it| it.bytes as u64).sum()),
+        sources: finish_now(replay::sources(
+            &reader.crew(None, &quiet),
+            &search.catalog,
+            last,
+            end,
+        ))?,
     })
 }
 
@@ -153,61 +178,100 @@ pub fn cursor_after(reader: &Reader, position: Position) -> Cursor {
     manifest.pasts.cursor_after(ClusterId(cluster.unwrap_or(0)), position)
 }
 
-fn dated(reader: &Reader, shard: usize, part: &Transaction) -> Dated {
-    Dated::of(shard, part, reader.checkpoints[1].time.saturating_add(MISDATED_MILLIS))
+/// No date after this is believed.
+fn horizon(reader: &Reader) -> UnixMillis {
+    reader.checkpoints[1].time.saturating_add(MISDATED_MILLIS)
 }
 
-fn parts(segment: &Segment) -> impl Iterator<Item = (usize, &Transaction)> + Clone {
-    segment.changes.iter().flat_map(|(shard, parts)| parts.iter().map(|part| (*shard, part)))
+/// Checks every byte of the pages and the bases.
+fn check_files(reader: &Reader, crew: &Crew) -> Result<()> {
+    let (manifest, shelf) = (&reader.manifest, reader.shelf());
+    let verify = |names: Vec<String>| {
+        let batches: Vec<_> = names.chunks(FILES_PER_JOB).collect();
+        let job = |it: usize| Verify { files: batches[it].into(), ..Verify::default() };
+        crew.stage.run(batches.len(), "jobs", |it| {
+            finish_now(crew.run(it, Job::Verify(shelf.id, job(it))))
+        })
+    };
+    let pages =
+        manifest.shards.iter().enumerate().filter_map(|(shard, it)| Some((shard, it.as_ref()?)));
+    verify(pages.flat_map(|(shard, files)| files.pages.names(&shard_series(shard))).collect())?;
+    for names in manifest.layout.bases.names(BASES).chunks(FILES_PER_JOB) {
+        let bases = crew.stage.run(names.len(), "bases", |it| shelf.read::<Base>(&names[it]))?;
+        verify(
+            bases.iter().flat_map(|(base, _)| &base.written).flat_map(|it| it.names()).collect(),
+        )?;
+    }
+    Ok(())
 }
 
-fn span_of<'a>(parts: impl Iterator<Item = (usize, &'a Transaction)> + Clone) -> Span {
-    let positions = parts.map(|(_, part)| part.position);
-    positions.clone().min().zip(positions.max())
-}
-
-impl Search<'_> {
-    fn run(reader: &Reader, floor: Position, until: Option<UnixMillis>) -> Result<Search<'_>> {
-        let stage = Stage::new("checked", reader.jobs, Some(reader.manifest.bytes()));
+impl<'a> Search<'a> {
+    fn run(
+        reader: &'a Reader,
+        crew: Crew<'a>,
+        floor: Position,
+        until: Option<UnixMillis>,
+    ) -> Result<Search<'a>> {
         reader.settings()?;
-        reader.check_pages(&stage)?;
-        let (names, first_late) = (reader.manifest.changes.names(CHANGES), Mutex::default());
-        let summarize = |number: usize| {
-            let name = names[number].clone();
-            let (segment, bytes) = reader.read_segment(&name, &stage)?;
-            let mut last_suspect = None;
-            if let Some(until) = until {
-                let first_late: &mut BTreeMap<_, _> =
-                    &mut first_late.lock().expect("no holder panics");
-                let parts = parts(&segment).map(|(shard, part)| dated(reader, shard, part));
-                for part in parts.filter(|it| it.position > floor) {
-                    if part.is_after(until) {
-                        let first = first_late.entry(part.shard).or_insert(part);
-                        *first = part.min(*first);
-                    } else if part.is_suspect(until) {
-                        last_suspect = last_suspect.max(Some(part.position));
-                    }
+        check_files(reader, &crew)?;
+        let (manifest, catalog) = (&reader.manifest, Catalog::new(&reader.manifest));
+        let first_late = Mutex::<BTreeMap<usize, Dated>>::default();
+        let first_late_of = |piece: &Piece, until| {
+            let (shard, known) =
+                (piece.shard.into(), || first_late.lock().expect("no holder panics"));
+            let Piece { summary, extent, .. } = piece;
+            let is_later = |it: &Dated| summary.span.is_some_and(|(first, _)| first > it.position);
+            if summary.passes(floor)
+                && summary.may_be_after(until)
+                && !known().get(&shard).is_some_and(is_later)
+            {
+                let parts = reader.shelf().read_changes(extent)?;
+                let parts = parts.iter().map(|part| Dated::of(shard, part, horizon(reader)));
+                if let Some(part) =
+                    parts.filter(|it| it.position > floor && it.is_after(until)).min()
+                {
+                    known().entry(shard).and_modify(|it| *it = part.min(*it)).or_insert(part);
                 }
             }
-            let visible = span_of(parts(&segment).filter(|(_, part)| part.is_visible()));
-            let span = span_of(parts(&segment));
-            Ok(Summary { name, span, visible, last_suspect, bytes })
+            anyhow::Ok(())
         };
-        let summaries = stage.run(names.len(), "segments", summarize)?;
+        let summarize = |number: usize| {
+            let pieces = catalog.segment(&crew, number as u64)?;
+            if number as u64 >= manifest.layout.old_segments {
+                let pieces = pieces.iter().map(|it| it.extent.clone()).collect();
+                let job = Job::Verify(manifest.id, Verify { pieces, ..Verify::default() });
+                finish_now(crew.run(number, job))?;
+            }
+            if let Some(until) = until {
+                pieces.iter().try_for_each(|piece| first_late_of(piece, until))?;
+            }
+            Ok(pieces.iter().map(|it| it.summary).fold(Summary::default(), Summary::and))
+        };
+        let summaries = crew.stage.run(manifest.changes.count() as usize, "segments", summarize)?;
         let first_late = first_late.into_inner().expect("no holder panics");
-        Ok(Search { reader, summaries, floor, first_late })
+        Ok(Search { reader, crew, catalog, summaries, floor, first_late })
     }
 
-    /// Reads the chosen segments again.
+    /// Reads the chosen pieces of the chosen segments again.
     fn visit(
         &self,
         is_chosen: impl Fn(&Summary) -> bool,
         mut take: impl FnMut(Dated, &Transaction),
     ) -> Result<()> {
-        let Reader { store, manifest, .. } = self.reader;
-        for summary in self.summaries.iter().filter(|it| is_chosen(it)) {
-            let (segment, _): (Segment, _) = format::read_file(store, manifest.id, &summary.name)?;
-            parts(&segment).for_each(|(shard, part)| take(dated(self.reader, shard, part), part));
+        for (number, _) in (0..).zip(&self.summaries).filter(|(_, it)| is_chosen(it)) {
+            let mut pieces = self.catalog.segment(&self.crew, number)?;
+            pieces.retain(|it| is_chosen(&it.summary));
+            let (shelf, horizon) = (self.reader.shelf(), horizon(self.reader));
+            for pieces in pieces.chunks(self.reader.jobs) {
+                let read = |it: usize| shelf.read_changes(&pieces[it].extent);
+                for (piece, parts) in
+                    pieces.iter().zip(self.crew.stage.run(pieces.len(), "pieces", read)?)
+                {
+                    parts
+                        .iter()
+                        .for_each(|it| take(Dated::of(piece.shard.into(), it, horizon), it));
+                }
+            }
         }
         Ok(())
     }
@@ -219,15 +283,17 @@ impl Search<'_> {
         span: impl Fn(&Summary) -> Span,
         counts: impl Fn(&Transaction) -> bool,
     ) -> Result<(Option<Position>, Option<Position>)> {
-        let (mut before, mut after) = (None, None);
-        let mut note = |position: Position| match position <= last {
-            true => before = before.max(Some(position)),
-            false => after = Some(after.unwrap_or(position).min(position)),
+        let (before, after) = (Cell::new(None), Cell::new(None));
+        let note = |position: Position| match position <= last {
+            true => before.set(before.get().max(Some(position))),
+            false => after.set(Some(after.get().unwrap_or(position).min(position))),
         };
-        self.summaries.iter().filter_map(&span).flat_map(<[_; 2]>::from).for_each(&mut note);
-        let is_cut = |it: &Summary| span(it).is_some_and(|(from, to)| from <= last && last < to);
+        let is_cut = |it: &Summary| {
+            span(it).into_iter().flat_map(<[_; 2]>::from).for_each(note);
+            span(it).is_some_and(|(from, to)| from <= last && last < to)
+        };
         self.visit(is_cut, |_, part| _ = counts(part).then(|| note(part.position)))?;
-        Ok((before, after))
+        Ok((before.get(), after.get()))
     }
 
     /// Reads every part of these commits.
@@ -254,7 +320,7 @@ impl Search<'_> {
         let mut commits: BTreeSet<_> =
             last_change.filter(|it| *it > self.floor).into_iter().collect();
         self.visit(
-            |it| it.last_suspect > Some(last),
+            |it| it.passes(last) && it.may_be_suspect(until, horizon(self.reader)),
             |part, _| {
                 let late = self.first_late.get(&part.shard);
                 let is_cleared =
@@ -281,7 +347,7 @@ impl Search<'_> {
     ) -> Result<anyhow::Error> {
         let (mut before, mut after) = (BTreeSet::new(), BTreeSet::new());
         self.visit(
-            |it| it.span.is_some_and(|(_, to)| to > self.floor),
+            |it| it.passes(self.floor),
             |part, _| {
                 let side = if part.position <= last { &mut before } else { &mut after };
                 side.extend(Some(part).filter(|it| it.position > self.floor));

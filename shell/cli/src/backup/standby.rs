@@ -3,10 +3,11 @@
 
 use std::{thread::sleep, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use tallyport_backup::stage::{Follower, LOST_LOG, report_in};
 use tallyport_model::{
-    backup::standby::{Mark, PROMOTION, RestoreReport, StandbyOrder, StandbyState, settle},
-    control::{ControlRequest, ControlResponse, RestorePhase},
+    backup::standby::{Mark, RestoreReport, StandbyOrder, StandbyState, settle},
+    control::{ControlRequest, RestorePhase},
 };
 
 use super::cluster::Cluster;
@@ -14,32 +15,11 @@ use crate::progress::Progress;
 
 /// How often the shards are asked whether they have carried out an order.
 pub const ORDER_INTERVAL: Duration = Duration::from_millis(50);
-const LOST_LOG: &str = "a shard has lost part of its log; run the command again";
-
-/// Another command has taken the standby over.
-#[derive(Debug, PartialEq, thiserror::Error)]
-pub enum Fenced {
-    #[error("the standby has been promoted")]
-    ByPromotion,
-    #[error("another run of the command has taken the standby over")]
-    ByFollower,
-}
 
 /// Each shard's account of its latest restore.
 pub fn reports(cluster: &Cluster) -> Result<Vec<RestoreReport>> {
     let responses = cluster.send_to_all(ControlRequest::Restore(0, RestorePhase::Report))?;
     responses.into_iter().enumerate().map(|(shard, it)| report_in(shard, it)).collect()
-}
-
-pub fn report_in(shard: usize, response: ControlResponse) -> Result<RestoreReport> {
-    match response {
-        ControlResponse::Restoring(report) => Ok(*report),
-        ControlResponse::Invalid => bail!(
-            "shard {shard} was given changes that do not fit its keys; restore the backup into a \
-             new cluster"
-        ),
-        other => bail!("shard {shard} answered {other:?}; use the release that the node runs"),
-    }
 }
 
 /// A standby, as the command with one epoch commands it.
@@ -98,27 +78,20 @@ impl Standby<'_> {
 
     /// Gives one shard an order.
     pub fn order(&self, shard: usize, order: StandbyOrder) -> Result<RestoreReport> {
-        report_in(shard, self.cluster.send(shard, self.request(order))?)
+        report_in(shard, self.cluster.send(shard, self.follower().request(order))?)
     }
 
-    pub fn request(&self, order: StandbyOrder) -> ControlRequest {
-        ControlRequest::Restore(self.id, RestorePhase::Standby(order))
+    pub fn follower(&self) -> Follower {
+        Follower { id: self.id, epoch: self.epoch }
     }
 
     pub fn order_all(&self, order: StandbyOrder) -> Result<Vec<RestoreReport>> {
-        let responses = self.cluster.send_to_all(self.request(order))?;
+        let responses = self.cluster.send_to_all(self.follower().request(order))?;
         responses.into_iter().enumerate().map(|(shard, it)| report_in(shard, it)).collect()
     }
 
     /// A shard's state, unless that is no longer this command's to change.
     pub fn state_in(&self, report: &RestoreReport) -> Result<StandbyState> {
-        let state =
-            report.notes.standby.filter(|_| report.id == Some(self.id)).context(LOST_LOG)?;
-        ensure!(state.epoch >= self.epoch, LOST_LOG);
-        match state.epoch {
-            epoch if epoch == self.epoch => Ok(state),
-            PROMOTION => bail!(Fenced::ByPromotion),
-            _ => bail!(Fenced::ByFollower),
-        }
+        self.follower().state_in(report)
     }
 }

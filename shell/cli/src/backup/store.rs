@@ -200,7 +200,6 @@ impl Store {
     }
 
     /// As [`Store::write`], for a file whose parts can each be read alone. Returns where they lie.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn write_parts(&self, name: &str, parts: &[Vec<u8>]) -> Result<Vec<Range<u64>>> {
         let mut end = 0;
         let place = |part: &Vec<u8>| {
@@ -214,7 +213,6 @@ impl Store {
     }
 
     /// Reads neighbouring parts of a file, in their order. Returns `None` if there is no such file.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn read_parts(&self, name: &str, places: &[Range<u64>]) -> Result<Option<Vec<Vec<u8>>>> {
         let (Some(first), Some(last)) = (places.first(), places.last()) else {
             return Ok(Some(Vec::new()));

@@ -159,7 +159,7 @@ impl Replay<'_> {
 
     /// A restore has exactly the keys of its moment, and the outcomes of exactly the commits up to it.
     pub(super) fn check_restored(&self, state: &RestoredState) -> Verdict {
-        let RestoredState { at, entries: restored, retention_cutoff } = state;
+        let RestoredState { at, entries: restored, retention_cutoff, .. } = state;
         let expected =
             self.state_at(Moment::at(*at)).flat_map(|(key, value)| entries(key, value, None));
         let mut unseen: HashMap<_, _> = expected.map(|it| (place(&it), it)).collect();

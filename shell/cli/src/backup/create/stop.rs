@@ -38,7 +38,7 @@ impl Backup {
     /// Ends every wait. `idle` is closed once no request is under way. A request to frozen nodes tries each in
     /// turn, so a continuous backup ends without waiting for that, which is as safe as `kill -9`.
     pub(super) fn stop(&self, follows: bool, idle: Receiver<()>) {
-        let is_following = self.manifest().0.checkpoints.is_some();
+        let is_following = self.run.manifest().checkpoints.is_some();
         let timeout = if is_following { STOP_TIMEOUT } else { Duration::ZERO };
         self.cluster.patience.stop_after(timeout);
         if follows && idle.recv_timeout(timeout + GRACE) == Err(RecvTimeoutError::Timeout) {
@@ -51,7 +51,7 @@ impl Backup {
     }
 
     pub(super) fn describe_cut_short(&self) -> String {
-        let has_checkpoint = self.manifest().0.checkpoints.is_some();
+        let has_checkpoint = self.run.manifest().checkpoints.is_some();
         let what = match has_checkpoint {
             true => {
                 format!(" before it could make a last checkpoint, and has only {}", self.describe())

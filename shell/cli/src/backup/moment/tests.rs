@@ -1,8 +1,13 @@
+use tallyport_backup::{
+    changes::Loose,
+    files::Shelf,
+    format::{CHANGES, Checkpoint, Manifest, ShardFiles},
+};
 use tallyport_model::Timestamp;
 
 use super::*;
 use crate::backup::{
-    format::{Checkpoint, MANIFEST, Manifest},
+    manifest::{MANIFEST, encode},
     store::Store,
 };
 
@@ -31,24 +36,16 @@ fn moment_in(segments: &[&[(u64, UnixMillis)]], until: Until) -> Result<Moment> 
         time,
         retention_cutoff: 0,
     });
-    let mut manifest = Manifest {
-        id: 1,
-        cluster: None,
-        shards: Vec::new(),
-        changes: Default::default(),
-        checkpoints: Some(checkpoints),
-        seals: Vec::new(),
-        splits: None,
-        settings: None,
-        pasts: Default::default(),
-    };
+    let shards = vec![Some(ShardFiles::default()); segments.len()];
+    let mut manifest =
+        Manifest { id: 1, shards, checkpoints: Some(checkpoints), ..Manifest::default() };
+    let shelf = Shelf { files: &store, id: 1 };
     for (shard, parts) in segments.iter().enumerate() {
-        let changes = vec![(shard, parts.iter().map(part).collect())];
-        let name = manifest.changes.push(CHANGES, 0);
-        let segment = Segment { retention_cutoff: 0, changes };
-        store.write(&name, &format::encode_file(1, &name, &segment))?;
+        let parts: Vec<_> = parts.iter().map(part).collect();
+        let loose = parts.chunks(2).map(|parts| Loose::new(shard, parts)).collect();
+        shelf.write(&manifest.changes.push(CHANGES, 0), &shelf.write_pack(shard as u64, loose)?)?;
     }
-    store.write(MANIFEST, &manifest.encode())?;
+    store.write(MANIFEST, &encode(&manifest))?;
     choose(&Reader::open(store, 1)?, Some(until))
 }
 

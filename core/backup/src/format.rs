@@ -3,59 +3,50 @@
 //! ```text
 //! manifest.json                    which files belong to the backup, and what they cover
 //! shard-00007-000000002-WRITER     the third file of shard 7's pages
-//! changes-000000041-WRITER         the 42nd segment of the changes of all shards
+//! changes-000000041-WRITER         the 42nd segment, which lists pieces of changes
+//! pack-RANDOM                      such pieces, of one shard or a few
+//! base-000000003-WRITER            the fourth base, which lists each shard's layers
+//! layer-RANDOM-000005              the sixth file of a layer
 //! settings-RANDOM                  the users and settings, once for each state that they have had
 //! PARTIAL                          only if shards were left out: says so to whoever lists the files
 //! ```
 //!
 //! Only the manifest is ever replaced, by compare-and-swap and after the files that it names. So a
 //! backup can be stopped, or read, at any moment. Each run of the command has its own `WRITER` number,
-//! and never overwrites the files of another. A file begins with a checksum that is seeded with its
-//! name and the backup's ID, so one that is changed, renamed or from another backup is noticed.
+//! as has each further try of a job, and none overwrites the files of another.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range, sync::Mutex};
 
-use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use tallyport_model::{
     GroupId, SlotMap, Timestamp,
     backup::ShardCopy,
-    codec,
     control::Entry,
-    history::{Fingerprints, Seals, Transaction},
+    history::{Fingerprints, Seals},
     step::UnixMillis,
 };
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::store::Store;
-use crate::shards;
+use crate::{Host, changes::Piece, files::Shelf};
 
-const VERSION: u64 = 4;
-pub const MANIFEST: &str = "manifest.json";
-pub const PARTIAL: &str = "PARTIAL";
 /// The name of the series of segments.
 pub const CHANGES: &str = "changes";
-/// A file is written once it has about this many bytes.
-pub const FILE_BYTES: usize = 4 << 20;
+/// The name of the series of bases.
+pub const BASES: &str = "base";
 
 /// A file of one shard's pages, each with its timestamp.
 pub type Pages = Vec<(Timestamp, Vec<Entry>)>;
 
-/// A file of changes. Each shard's are in commit order, within a segment and from one to the next.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Segment {
-    /// That of the checkpoint for which the changes were copied.
-    pub retention_cutoff: UnixMillis,
-    pub changes: Vec<(usize, Vec<Transaction>)>,
-}
-
 /// What a backup holds.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Manifest {
+    /// It seeds every checksum, and names the leases.
     pub id: u64,
+    /// The ID of the cluster that is backed up.
     pub cluster: Option<String>,
     /// `None` stands for a shard that was down, and is left out.
     pub shards: Vec<Option<ShardFiles>>,
+    /// The segments. Their size includes that of their pieces.
     pub changes: Series,
     /// The first and the latest checkpoint. The backup is unfinished until it has them.
     pub checkpoints: Option<[Checkpoint; 2]>,
@@ -70,20 +61,38 @@ pub struct Manifest {
     /// The file that has the users and settings as of the latest checkpoint. It too is stored after the rest.
     #[serde(skip)]
     pub settings: Option<String>,
+    /// So is this.
+    #[serde(skip)]
+    pub layout: Layout,
+}
+
+/// What a manifest has had since format 5.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Layout {
+    /// So many of the first segments are [of an older format](crate::changes::Segment).
+    pub old_segments: u64,
+    /// The bases. Their size includes that of their layers.
+    pub bases: Series,
+    /// How many segments the latest base covers, and about how many bytes those have.
+    pub based: (u64, u64),
 }
 
 #[cfg(test)]
-tallyport_golden::stored_types!(Manifest, Segment, Pages);
+tallyport_golden::stored_types!(Manifest, Layout, Pages);
 
-#[derive(Clone, Serialize, Deserialize)]
+/// One shard's pages.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct ShardFiles {
+    /// How far their copy has come.
     pub copy: ShardCopy,
+    /// Their files.
     pub pages: Series,
 }
 
 /// A moment up to which the changes of every shard have been copied.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoint {
+    /// It has every commit up to this timestamp.
     pub at: Timestamp,
     /// Whatever was acknowledged by this wall time is at or below `at`.
     pub time: UnixMillis,
@@ -122,51 +131,12 @@ impl Checkpoint {
 }
 
 /// Files that are numbered from 0.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Series {
     /// Each writer in turn, and how many of the files it wrote.
     writers: Vec<(u32, u64)>,
+    /// In all of the files.
     pub bytes: u64,
-}
-
-/// The contents of `manifest.json`.
-#[derive(Serialize, Deserialize)]
-struct ManifestFile<T> {
-    version: u64,
-    checksum: u64,
-    backup: T,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    splits: Option<SlotMap>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    settings: Option<String>,
-}
-
-fn encode_manifest(
-    version: u64,
-    backup: &impl Serialize,
-    splits: &Option<SlotMap>,
-    settings: &Option<String>,
-) -> Vec<u8> {
-    let mut encoded = codec::encode(backup);
-    splits.iter().for_each(|slots| codec::encode_into(slots, &mut encoded));
-    settings.iter().for_each(|name| codec::encode_into(name, &mut encoded));
-    let (splits, settings) = (splits.clone(), settings.clone());
-    let contents = ManifestFile { version, checksum: xxh3_64(&encoded), backup, splits, settings };
-    serde_json::to_vec(&contents).expect("it has only numbers, text and lists")
-}
-
-/// Reads a manifest of format 2 or later, unless any byte of it has changed.
-pub fn decode_manifest<T: Serialize + DeserializeOwned>(version: u64, text: &[u8]) -> Result<T> {
-    decode_manifest_file(version, text).map(|file| file.backup)
-}
-
-fn decode_manifest_file<T: Serialize + DeserializeOwned>(
-    version: u64,
-    text: &[u8],
-) -> Result<ManifestFile<T>> {
-    let file = serde_json::from_slice::<ManifestFile<T>>(text).ok();
-    file.filter(|it| encode_manifest(version, &it.backup, &it.splits, &it.settings) == text)
-        .with_context(damaged_manifest)
 }
 
 /// The name of the series of a shard's pages.
@@ -185,6 +155,12 @@ impl Series {
         file_name(series, number, writer)
     }
 
+    /// The name of one of the files.
+    pub fn name(&self, series: &str, number: u64) -> String {
+        file_name(series, number, self.last_writer(number + 1).expect("there are so many"))
+    }
+
+    /// The names of all of the files.
     pub fn names(&self, series: &str) -> Vec<String> {
         self.names_from(series, 0)
     }
@@ -197,6 +173,7 @@ impl Series {
         self.runs().flat_map(of_writer).collect()
     }
 
+    /// How many files it has.
     pub fn count(&self) -> u64 {
         self.writers.iter().map(|(_, count)| count).sum()
     }
@@ -227,20 +204,18 @@ fn file_name(series: &str, number: u64, writer: u32) -> String {
 }
 
 impl Manifest {
+    /// That of a new backup of a cluster that is divided so, without the shards that are `down`.
+    pub fn new(id: u64, cluster: Option<String>, slots: SlotMap, down: &[usize]) -> Manifest {
+        let files = |shard: GroupId| (!down.contains(&shard.0.into())).then(ShardFiles::default);
+        let shards = slots.shards().map(files).collect();
+        let mut manifest = Manifest { id, cluster, shards, ..Manifest::default() };
+        manifest.set_slots(slots);
+        manifest
+    }
+
     /// Whether the shards have granted their leases. Until then it only reserves the backup's ID.
     pub fn has_begun(&self) -> bool {
         self.shards.iter().flatten().any(|it| it.copy != ShardCopy::default())
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        encode_manifest(VERSION, self, &self.splits, &self.settings)
-    }
-
-    pub fn decode(text: &[u8]) -> Result<Manifest> {
-        let version = version_of(text)?;
-        ensure!(version == VERSION, "its format is {version}, and this release writes {VERSION}");
-        let ManifestFile { backup, splits, settings, .. } = decode_manifest_file(VERSION, text)?;
-        Ok(Manifest { splits, settings, ..backup })
     }
 
     /// Which shard owned which slots, when the backup last asked.
@@ -249,6 +224,7 @@ impl Manifest {
         self.splits.clone().or_else(even).unwrap_or_default()
     }
 
+    /// Follows the shards of this division.
     pub fn set_slots(&mut self, slots: SlotMap) {
         self.seals.resize(slots.shard_count().into(), Seals::default());
         self.splits = Some(slots).filter(|it| it.formed_with() < it.shard_count());
@@ -260,10 +236,13 @@ impl Manifest {
         self.splits.as_ref().map_or(shard, |slots| ancestor(slots).0.into())
     }
 
+    /// The size of the backup.
     pub fn bytes(&self) -> u64 {
-        self.changes.bytes + self.shards.iter().flatten().map(|it| it.pages.bytes).sum::<u64>()
+        let pages: u64 = self.shards.iter().flatten().map(|it| it.pages.bytes).sum();
+        pages + self.changes.bytes + self.layout.bases.bytes
     }
 
+    /// The shards that are left out.
     pub fn missing_shards(&self) -> Vec<u16> {
         (0..).zip(&self.shards).filter(|(_, it)| it.is_none()).map(|(shard, _)| shard).collect()
     }
@@ -272,8 +251,8 @@ impl Manifest {
     pub fn warning(&self) -> Option<String> {
         let total = self.shards.len() as u16;
         let slots = self.slots().as_of(total);
-        let missing = self.missing_shards().into_iter().map(|shard| shards::name(shard, &slots));
-        let missing: Vec<_> = missing.collect();
+        let missing: Vec<_> =
+            self.missing_shards().into_iter().map(|it| slots.describe(GroupId(it))).collect();
         (!missing.is_empty()).then(|| {
             format!(
                 "PARTIAL BACKUP: it lacks {} of {total} shards, which were down: {}. It has none \
@@ -285,38 +264,49 @@ impl Manifest {
     }
 }
 
-/// The version of the format that a manifest names.
-pub fn version_of(manifest: &[u8]) -> Result<u64> {
-    let file = serde_json::from_slice::<ManifestFile<serde::de::IgnoredAny>>(manifest);
-    file.ok().map(|file| file.version).with_context(damaged_manifest)
+impl Layout {
+    /// That of a backup of format 4 or less, which has these segments.
+    pub fn of_old(changes: &Series) -> Layout {
+        Layout { old_segments: changes.count(), ..Layout::default() }
+    }
 }
 
-pub fn damaged_manifest() -> String {
-    format!("{MANIFEST} is damaged")
+/// Reads the segments that a manifest names.
+pub struct Catalog<'a> {
+    /// That manifest.
+    pub manifest: &'a Manifest,
+    /// The pieces of the segments of older formats, which can be listed only by reading all of them.
+    old: Mutex<BTreeMap<u64, Vec<Piece>>>,
 }
 
-/// The contents of one file of the backup with this ID.
-pub fn encode_file(id: u64, name: &str, value: &impl Serialize) -> Vec<u8> {
-    let body = codec::encode(value);
-    [&checksum(id, name, &body)[..], &body].concat()
-}
+impl<'a> Catalog<'a> {
+    /// It reads each segment of an older format only once.
+    pub fn new(manifest: &'a Manifest) -> Catalog<'a> {
+        Catalog { manifest, old: Mutex::default() }
+    }
 
-/// A file that the manifest names is not there.
-#[derive(Debug, thiserror::Error)]
-#[error("{0} is missing")]
-pub struct Missing(String);
+    /// The pieces that one segment lists.
+    pub fn segment(&self, host: &impl Host, number: u64) -> Result<Vec<Piece>> {
+        let Manifest { id, changes, layout, .. } = self.manifest;
+        let (shelf, name) = (Shelf { files: host.files(), id: *id }, changes.name(CHANGES, number));
+        let old = || self.old.lock().expect("no holder panics");
+        if let Some(pieces) = old().get(&number) {
+            return Ok(pieces.clone());
+        }
+        let (pieces, size) = match number < layout.old_segments {
+            true => shelf
+                .index_old_segment(&name)
+                .inspect(|it| _ = old().insert(number, it.0.clone()))?,
+            false => shelf.read(&name)?,
+        };
+        host.note_progress(size).map(|()| pieces)
+    }
 
-/// Reads one file of the backup with this ID, and returns it with its size.
-pub fn read_file<T: DeserializeOwned>(store: &Store, id: u64, name: &str) -> Result<(T, usize)> {
-    let contents = store.read(name)?.ok_or_else(|| Missing(format!("{store}/{name}")))?;
-    let parts = contents.split_first_chunk();
-    let body = parts.filter(|(stored, body)| **stored == checksum(id, name, body));
-    let value = body.and_then(|(_, body)| codec::decode(body).ok());
-    Ok((value.with_context(|| format!("{store}/{name} is damaged or cut short"))?, contents.len()))
-}
-
-fn checksum(id: u64, name: &str, body: &[u8]) -> [u8; 8] {
-    xxh3_64_with_seed(body, xxh3_64_with_seed(name.as_bytes(), id)).to_le_bytes()
+    /// The pieces of these segments, in order.
+    pub async fn pieces(&self, host: &impl Host, numbers: Range<u64>) -> Result<Vec<Piece>> {
+        let read = async |it: usize| self.segment(host, numbers.start + it as u64);
+        Ok(host.each(numbers.clone().count(), read).await?.into_iter().flatten().collect())
+    }
 }
 
 #[cfg(test)]

@@ -1,0 +1,101 @@
+//! A *base* is what a backup's first segments come to, as [layers](crate::layers) over each shard's pages.
+//!
+//! A continuous backup makes one whenever enough changes have gathered, from those changes alone, and asks
+//! nothing of the shards for it. A restore begins at the last base before its moment, and replays only the rest.
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tallyport_model::{Threshold, Timestamp, history::Position};
+
+use crate::{
+    Done, Host, Job, Site,
+    changes::Extent,
+    files::Shelf,
+    format::{BASES, Catalog, Manifest},
+    layers::{Folder, Layer, Stack},
+};
+
+/// A base is due once the changes since the last come to so much for each shard, or are in so many segments.
+const SHARD_BYTES: Threshold = Threshold::new(16 << 20, 1500);
+const SEGMENTS: u64 = 600;
+/// The memory in which one job sorts changes.
+const MEMORY: Threshold = Threshold::new(32 << 20, 2000);
+
+/// The contents of a base's own file.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Base {
+    /// It covers so many of the first segments.
+    pub(crate) segments: u64,
+    /// The last position in those.
+    pub(crate) last: Position,
+    /// For each shard that has pages, all layers of its keys, and those of its outcomes that no earlier base has.
+    pub(crate) shards: Vec<Stack>,
+    /// The layers that were made for it.
+    pub written: Vec<Layer>,
+}
+
+#[cfg(test)]
+tallyport_golden::stored_types!(Base);
+
+/// The job that adds one shard's changes to its layers.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Fold {
+    copied_at: Vec<Timestamp>,
+    stack: Stack,
+    pieces: Vec<Extent>,
+}
+
+impl Fold {
+    pub(crate) fn run(self, site: &impl Site, shelf: Shelf) -> Result<Done> {
+        let mut folder = Folder::new(site, shelf, self.stack, MEMORY.get());
+        folder.add(
+            (shelf, &self.pieces),
+            &self.copied_at,
+            Position::end_of(Timestamp(u64::MAX)),
+        )?;
+        folder.flush()?;
+        Ok(Done::Folded(folder.stack, folder.written))
+    }
+}
+
+impl Manifest {
+    /// Whether enough changes have gathered since the last base.
+    pub fn needs_base(&self) -> bool {
+        let (segments, bytes) = self.layout.based;
+        self.changes.count() >= segments + SEGMENTS
+            || self.changes.bytes >= bytes + (SHARD_BYTES.get() * self.shards.len()) as u64
+    }
+}
+
+/// Makes the layers of the next base. Also returns how many bytes of changes they stand for.
+pub(crate) async fn make(host: &impl Host, manifest: &Manifest) -> Result<(Base, u64)> {
+    let catalog = Catalog::new(manifest);
+    let shelf = Shelf { files: host.files(), id: manifest.id };
+    let names = manifest.layout.bases.names_from(BASES, manifest.layout.bases.count().max(1) - 1);
+    let last = names.first().map(|name| shelf.read::<Base>(name)).transpose()?;
+    let Base { segments: first, mut last, mut shards, .. } = last.unwrap_or_default().0;
+    shards.resize(manifest.shards.len(), Stack::default());
+
+    let segments = manifest.changes.count().min(first + SEGMENTS);
+    let (mut pieces, mut bytes) = (vec![Vec::new(); shards.len()], 0);
+    for piece in catalog.pieces(host, first..segments).await? {
+        last = piece.summary.span.map_or(last, |(_, end)| end.max(last));
+        bytes += piece.extent.size();
+        pieces[manifest.copied_as(piece.shard.into())].push(piece.extent);
+    }
+    let fold = async |shard: usize| {
+        let stack = Stack { keys: shards[shard].keys.clone(), ..Stack::default() };
+        let Some(files) = manifest.shards[shard].as_ref().filter(|_| !pieces[shard].is_empty())
+        else {
+            return Ok((stack, Vec::new()));
+        };
+        let fold =
+            Fold { copied_at: files.copy.copied_at.clone(), stack, pieces: pieces[shard].clone() };
+        match host.run(shard, Job::Fold(manifest.id, fold)).await? {
+            Done::Folded(stack, written) => Ok((stack, written)),
+            other => Err(other.unexpected()),
+        }
+    };
+    let (shards, written): (_, Vec<_>) = host.each(shards.len(), fold).await?.into_iter().unzip();
+    Ok((Base { segments, last, shards, written: written.concat() }, bytes))
+}

@@ -1,0 +1,182 @@
+//! Reading one shard of a backup as of one moment.
+//!
+//! The changes after the last base are folded into scratch layers, and then the pages and all layers are merged
+//! as they pass. So the time is linear, and the memory does not depend on the size of anything.
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    Blob, Timestamp,
+    codec::Malformed,
+    control::{Content, Entry},
+    coverage,
+    history::Position,
+    request::Receipt,
+};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{
+    Host, Site,
+    bases::Base,
+    changes::Extent,
+    files::{Files, Shelf},
+    format::{BASES, Catalog, Pages, Series, ShardFiles, shard_series},
+    layers::{self, Folder, Layer, Stack},
+    merge::{Merge, Rows},
+    roll_forward::RollForward,
+};
+
+/// How many bases or segments are read at once.
+const AT_ONCE: usize = 64;
+
+/// Where one shard's entries at one moment are to be found.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Source {
+    /// The backup's ID.
+    backup: u64,
+    /// A shard that has pages. It stands for those that have been split from it too.
+    pub shard: u16,
+    pages: Series,
+    copied_at: Vec<Timestamp>,
+    stack: Stack,
+    /// The changes after those layers, of which only those up to `last` count.
+    pieces: Vec<Extent>,
+    last: Position,
+}
+
+/// The source of each shard that is not left out, as of this position in the feed. No segment from `end` on
+/// may have a change up to there.
+pub async fn sources(
+    host: &impl Host,
+    catalog: &Catalog<'_>,
+    last: Position,
+    end: u64,
+) -> Result<Vec<Source>> {
+    let manifest = catalog.manifest;
+    let shelf = Shelf { files: host.files(), id: manifest.id };
+    let (mut stacks, mut based) = (vec![Stack::default(); manifest.shards.len()], 0);
+    'bases: for names in manifest.layout.bases.names(BASES).chunks(AT_ONCE) {
+        for (base, _) in host.each(names.len(), async |it| shelf.read::<Base>(&names[it])).await? {
+            // mutant: base_before_moment
+            if base.last > last || base.segments > manifest.changes.count() {
+                break 'bases;
+            }
+            coverage::reached("backup: a restore begins at a base");
+            based = base.segments;
+            for (stack, later) in stacks.iter_mut().zip(base.shards) {
+                stack.keys = later.keys;
+                stack.early_outcomes.extend(later.early_outcomes);
+                stack.outcomes.extend(later.outcomes);
+            }
+        }
+    }
+    let mut pieces = vec![Vec::new(); stacks.len()];
+    for first in (based..end).step_by(AT_ONCE) {
+        for piece in catalog.pieces(host, first..end.min(first + AT_ONCE as u64)).await? {
+            if piece.summary.span.is_some_and(|(first, _)| first <= last) {
+                pieces[manifest.copied_as(piece.shard.into())].push(piece.extent);
+            }
+        }
+    }
+    let shards = (0..).zip(&manifest.shards).zip(stacks.into_iter().zip(pieces));
+    let source = |((shard, files), (stack, pieces)): ((_, &Option<ShardFiles>), _)| {
+        let (pages, copied_at) =
+            files.as_ref().map(|it| (it.pages.clone(), it.copy.copied_at.clone()))?;
+        Some(Source { backup: manifest.id, shard, pages, copied_at, stack, pieces, last })
+    };
+    Ok(shards.filter_map(source).collect())
+}
+
+/// Scratch files, and the memory that reading one shard may take besides.
+pub struct Room {
+    scratch: Box<dyn Files>,
+    memory: usize,
+}
+
+impl Room {
+    /// Half of the memory is for sorting, and half for scratch files that then need no disk.
+    pub fn new(site: &impl Site, memory: usize) -> Room {
+        Room { scratch: site.scratch(memory / 2), memory: memory / 2 }
+    }
+}
+
+type Outcomes<'a> = Box<dyn Iterator<Item = Result<(Blob, Receipt)>> + 'a>;
+
+/// One shard's entries: its keys in the order of their rows, each head after its fields, and then its outcomes.
+///
+/// That order depends only on the moment. A restore that goes on relies on it, so if it ever changes, so must
+/// the numbers under which shards note [how far they have been filled](crate::fill).
+pub struct Entries<'a> {
+    shard: u16,
+    keys: RollForward<'a>,
+    /// The hashes of the IDs whose outcomes come with the changes and may be in a page too, in order.
+    early_ids: Vec<u128>,
+    outcomes: Outcomes<'a>,
+}
+
+impl Source {
+    /// About how many bytes it has.
+    pub fn bytes(&self) -> u64 {
+        self.pages.bytes + self.pieces.iter().map(Extent::size).sum::<u64>()
+    }
+
+    /// Reads the changes after the base. The rest is read as the entries are taken.
+    pub fn read<'a>(&'a self, site: &'a impl Site, room: &'a Room) -> Result<Entries<'a>> {
+        let [kept, scratch] =
+            [site.files(), &*room.scratch].map(|files| Shelf { files, id: self.backup });
+        let mut folder = Folder::new(site, scratch, Stack::default(), room.memory);
+        folder.add((kept, &self.pieces), &self.copied_at, self.last)?;
+        let Folder { stack: latest, sorter, .. } = folder;
+        let layers = |of: fn(&Stack) -> &Vec<Layer>| {
+            let on = |shelf, stack| of(stack).iter().map(move |&layer| (shelf, layer));
+            on(kept, &self.stack).chain(on(scratch, &latest)).collect::<Vec<_>>().into_iter()
+        };
+        let outcomes = |of| -> Outcomes<'a> {
+            Box::new(layers(of).flat_map(move |(shelf, it)| layers::Reader::new(site, shelf, it)))
+        };
+
+        let early_ids = outcomes(|it| &it.early_outcomes).map(|it| Ok(xxh3_128(&it?.0)));
+        let mut early_ids = early_ids.collect::<Result<Vec<_>>>()?;
+        early_ids.sort_unstable();
+        let outcomes =
+            Box::new(outcomes(|it| &it.early_outcomes).chain(outcomes(|it| &it.outcomes)));
+
+        let sorted = sorter.finish().flat_map(|(name, net)| net.into_rows(name)).map(Ok);
+        let layers = layers(|it| &it.keys).map(|(shelf, layer)| layers::rows(site, shelf, layer));
+        let changes = Merge::new(layers.chain([Box::new(sorted) as Rows]))?;
+        let read_pages = move |name: String| {
+            let (pages, size): (Pages, _) = kept.read(&name)?;
+            site.note_progress(size).map(|()| pages)
+        };
+        let files = self.pages.names(&shard_series(self.shard.into())).into_iter().map(read_pages);
+        let pages = files.flat_map(|file| match file {
+            Ok(pages) => pages.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        });
+        let keys = RollForward::new(Box::new(pages), &self.copied_at, changes);
+        Ok(Entries { shard: self.shard, keys, early_ids, outcomes })
+    }
+}
+
+impl Entries<'_> {
+    /// The next entry, until there are no more.
+    pub fn take(&mut self) -> Result<Option<Entry>> {
+        loop {
+            let entry = match self.keys.next() {
+                Err(error) if error.is::<Malformed>() => {
+                    let shard = self.shard;
+                    Err(error)
+                        .context(format!("the changes of shard {shard} do not fit its pages"))?
+                }
+                result => result?,
+            };
+            let Some(entry) = entry else { break };
+            let is_early = |id| self.early_ids.binary_search(&xxh3_128(id)).is_ok();
+            if !entry.is_receipt() || !is_early(&entry.name) {
+                return Ok(Some(entry));
+            }
+        }
+        let entry = |(name, receipt)| Entry { name, content: Content::Receipt(receipt) };
+        Ok(self.outcomes.next().transpose()?.map(entry))
+    }
+}

@@ -1,0 +1,230 @@
+//! Staging a round of changes on a standby's shards. [`tallyport_model::backup::standby`] explains the protocol.
+
+use std::{mem, ops::Range};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    GroupId, Slot, SlotMap, SlotRange, Threshold,
+    backup::standby::{
+        self, Chunk, Item, Mark, PROMOTION, RestoreReport, StandbyOrder, StandbyState,
+    },
+    codec::{self, Malformed},
+    control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
+    history::Position,
+};
+
+use crate::{
+    Done, Host, Job, Site,
+    changes::Extent,
+    files::Shelf,
+    format::Catalog,
+    net::Age,
+    sorter::{Sorter, visit_parts},
+};
+
+/// What a command says when a recovery has taken back something that a shard had acknowledged.
+pub const LOST_LOG: &str = "a shard has lost part of its log; run the command again";
+/// One job stages a shard's changes in so many segments.
+const SEGMENTS_AT_ONCE: Threshold = Threshold::new(64, 3);
+/// It sends the net changes whenever they take so much memory.
+const MEMORY: Threshold = Threshold::new(4 << 20, 5000);
+
+/// Another command has taken the standby over.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Fenced {
+    /// That command was `promote`.
+    #[error("the standby has been promoted")]
+    ByPromotion,
+    /// It follows a backup too.
+    #[error("another run of the command has taken the standby over")]
+    ByFollower,
+}
+
+/// A shard has no room for a chunk. The same round may be staged again.
+#[derive(Debug, thiserror::Error)]
+#[error("shard {0}'s disks are full; free some space")]
+pub struct DisksFull(usize);
+
+/// The report with which a shard answers.
+pub fn report_in(shard: usize, response: ControlResponse) -> Result<RestoreReport> {
+    match response {
+        ControlResponse::Restoring(report) => Ok(*report),
+        ControlResponse::Invalid => bail!(
+            "shard {shard} was given changes that do not fit its keys; restore the backup into a \
+             new cluster"
+        ),
+        other => bail!("shard {shard} answered {other:?}; use the release that the node runs"),
+    }
+}
+
+/// Who gives a standby orders.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Follower {
+    /// The ID of the restore that filled the standby.
+    pub id: u64,
+    /// See [`StandbyState::epoch`].
+    pub epoch: u64,
+}
+
+impl Follower {
+    /// The request that carries an order.
+    pub fn request(self, order: StandbyOrder) -> ControlRequest {
+        ControlRequest::Restore(self.id, RestorePhase::Standby(order))
+    }
+
+    /// A shard's state, unless that is no longer this follower's to change.
+    pub fn state_in(self, report: &RestoreReport) -> Result<StandbyState> {
+        let state =
+            report.notes.standby.filter(|_| report.id == Some(self.id)).context(LOST_LOG)?;
+        ensure!(state.epoch >= self.epoch, LOST_LOG);
+        match state.epoch {
+            epoch if epoch == self.epoch => Ok(state),
+            PROMOTION => bail!(Fenced::ByPromotion),
+            _ => bail!(Fenced::ByFollower),
+        }
+    }
+}
+
+/// The changes between two checkpoints.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Round {
+    /// Who stages them.
+    pub follower: Follower,
+    /// The checkpoint that they follow.
+    pub from: Mark,
+    /// The checkpoint that they lead to.
+    pub to: Mark,
+    /// The backup's segments that can have any of them.
+    pub segments: Range<u64>,
+}
+
+/// The job that stages some of a round on one shard. It makes the same chunks wherever it runs.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Stage {
+    round: Round,
+    shard: usize,
+    slots: (Slot, Slot),
+    pieces: Vec<Extent>,
+    /// The number of the next chunk.
+    number: u32,
+    ends_round: bool,
+}
+
+impl Round {
+    /// Stages it on these shards of a standby that is divided so.
+    pub async fn stage(
+        &self,
+        host: &impl Host,
+        catalog: &Catalog<'_>,
+        (slots, shards): (&SlotMap, &[usize]),
+    ) -> Result<()> {
+        let (manifest, mut numbers) = (catalog.manifest, vec![0; shards.len()]);
+        let (source_slots, mut first) = (manifest.slots(), self.segments.start);
+        // A shard changes only slots that it had when the backup first knew of it.
+        let mut had = tallyport_model::HashMap::default();
+        let mut range_of = |shard: u16| {
+            let count = (manifest.shards.len() as u16).max(shard + 1);
+            *had.entry(shard).or_insert_with(|| source_slots.as_of(count).range(GroupId(shard)))
+        };
+        loop {
+            let end = self.segments.end.min(first + SEGMENTS_AT_ONCE.get() as u64);
+            let mut pieces = vec![Vec::new(); slots.shard_count().into()];
+            for piece in catalog.pieces(host, first..end).await? {
+                let mut rest = range_of(piece.shard)
+                    .filter(|_| piece.summary.passes(Position::end_of(self.from.at)));
+                while let Some(range) = rest {
+                    let owner = slots.owner(range.first);
+                    pieces[usize::from(owner.0)].push(piece.extent.clone());
+                    let next = slots.range(owner).and_then(SlotRange::end);
+                    rest = next
+                        .filter(|&it| range.contains(it))
+                        .map(|first| SlotRange { first, ..range });
+                }
+            }
+            let ends_round = end == self.segments.end;
+            let stage = async |place: usize| {
+                let (shard, number) = (shards[place], numbers[place]);
+                let own = slots.range(GroupId(shard as u16)).context("there is no such shard")?;
+                let (round, slots, pieces) =
+                    (self.clone(), (own.first, own.last), pieces[shard].clone());
+                let job = Stage { round, shard, slots, pieces, number, ends_round };
+                let done = match job.pieces.is_empty() {
+                    true => job.run(host).await?,
+                    false => host.run(shard, Job::Stage(job)).await?,
+                };
+                if let Done::Staged(number) = done { Ok(number) } else { Err(done.unexpected()) }
+            };
+            numbers = host.each(shards.len(), stage).await?;
+            if ends_round {
+                return Ok(());
+            }
+            first = end;
+        }
+    }
+}
+
+impl Stage {
+    pub(crate) async fn run(mut self, site: &impl Site) -> Result<Done> {
+        let (Round { from, to, .. }, pieces) = (self.round.clone(), mem::take(&mut self.pieces));
+        let own = SlotRange { first: self.slots.0, last: self.slots.1 };
+        let (mut sorter, mut outcomes, mut outcome_bytes) = (Sorter::default(), Vec::new(), 0);
+        for body in (Shelf { files: site.files(), id: to.backup }).read_pieces(&pieces) {
+            if sorter.is_full(MEMORY.get()) || outcome_bytes >= MEMORY.get() / 2 {
+                self.send(site, (mem::take(&mut sorter), mem::take(&mut outcomes)), false).await?;
+                outcome_bytes = 0;
+            }
+            let body = body?;
+            site.note_progress(body.len())?;
+            visit_parts(&body, |part| {
+                // mutant: standby_takes_each_change_once
+                if part.position.at <= from.at || part.position.at > to.at {
+                    return Ok(());
+                }
+                let keys = part.keys.iter().filter(|(key, _)| own.contains(Slot::of(key)));
+                keys.for_each(|&key| sorter.add(key, Age::of(part.position.at, &[])));
+                if let Some(outcome) = part.outcome {
+                    let (name, receipt) = codec::decode(outcome)?;
+                    let entry = Entry { name, content: Content::Receipt(receipt) };
+                    outcome_bytes += outcome.len();
+                    outcomes.extend(own.contains(entry.slot()).then_some(Item::Outcome(entry)));
+                }
+                Ok::<_, Malformed>(())
+            })?;
+        }
+        self.send(site, (sorter, outcomes), self.ends_round).await?;
+        Ok(Done::Staged(self.number))
+    }
+
+    async fn send(
+        &mut self,
+        site: &impl Site,
+        (sorter, outcomes): (Sorter, Vec<Item>),
+        ends_round: bool,
+    ) -> Result<()> {
+        let mut items = Vec::new();
+        for (name, net) in sorter.finish() {
+            let patches =
+                net.into_patches(name.key).context("the backup's changes do not fit together")?;
+            items.extend(patches.into_iter().map(Item::Patch));
+        }
+        let mut chunks = standby::divide(items.into_iter().chain(outcomes));
+        chunks.resize(chunks.len().max(ends_round.into()), Vec::new());
+        let (Round { follower, from, to, .. }, shard) = (self.round.clone(), self.shard);
+        let end = self.number + chunks.len() as u32;
+        for (number, items) in (self.number..).zip(chunks) {
+            let is_last = ends_round && number + 1 == end;
+            let header =
+                Chunk { epoch: follower.epoch, from, to, number, is_last, items: Vec::new() };
+            let request = follower.request(StandbyOrder::Stage(Chunk { items, ..header }.into()));
+            let response = site.send(shard, &request).await?;
+            ensure!(response != ControlResponse::Full, DisksFull(shard));
+            ensure!(
+                follower.state_in(&report_in(shard, response)?)?.has(&header),
+                "shard {shard} has lost part of its log; run the command again"
+            );
+        }
+        self.number = end;
+        Ok(())
+    }
+}

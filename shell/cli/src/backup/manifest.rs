@@ -1,0 +1,89 @@
+//! A backup's [manifest](tallyport_backup::format) as JSON, under a version and a checksum.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyport_backup::format::{Layout, Manifest};
+use tallyport_model::{SlotMap, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+const VERSION: u64 = 5;
+/// Its manifest differs only in having no [`Layout`].
+const PREVIOUS_VERSION: u64 = 4;
+/// The manifest's name.
+pub const MANIFEST: &str = "manifest.json";
+/// The name of the file that marks a partial backup.
+pub const PARTIAL: &str = "PARTIAL";
+
+/// The contents of `manifest.json`.
+#[derive(Serialize, Deserialize)]
+struct ManifestFile<T> {
+    version: u64,
+    checksum: u64,
+    backup: T,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    splits: Option<SlotMap>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    settings: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    layout: Option<Layout>,
+}
+
+impl<T: Serialize> ManifestFile<T> {
+    /// Gives it the checksum of its other fields.
+    fn encode(&mut self) -> Vec<u8> {
+        let mut encoded = codec::encode(&self.backup);
+        self.splits.iter().for_each(|slots| codec::encode_into(slots, &mut encoded));
+        self.settings.iter().for_each(|name| codec::encode_into(name, &mut encoded));
+        self.layout.iter().for_each(|layout| codec::encode_into(layout, &mut encoded));
+        self.checksum = xxh3_64(&encoded);
+        serde_json::to_vec(self).expect("it has only numbers, text and lists")
+    }
+}
+
+/// Reads a manifest of format 2 or later, unless any byte of it has changed.
+pub fn decode_manifest<T: Serialize + DeserializeOwned>(version: u64, text: &[u8]) -> Result<T> {
+    decode_manifest_file(version, text).map(|file| file.backup)
+}
+
+fn decode_manifest_file<T: Serialize + DeserializeOwned>(
+    version: u64,
+    text: &[u8],
+) -> Result<ManifestFile<T>> {
+    let file = serde_json::from_slice::<ManifestFile<T>>(text).ok();
+    let is_whole = |it: &mut ManifestFile<T>| {
+        (it.version, it.layout.is_some()) == (version, version == VERSION) && it.encode() == text
+    };
+    { file }.take_if(is_whole).with_context(damaged_manifest)
+}
+
+/// The contents of a manifest's file.
+pub fn encode(manifest: &Manifest) -> Vec<u8> {
+    let Manifest { splits, settings, layout, .. } = manifest;
+    let (splits, settings, layout) = (splits.clone(), settings.clone(), Some(layout.clone()));
+    ManifestFile { version: VERSION, checksum: 0, backup: manifest, splits, settings, layout }
+        .encode()
+}
+
+/// Reads a manifest of format 4 or later.
+pub fn decode(text: &[u8]) -> Result<Manifest> {
+    let version = version_of(text)?;
+    ensure!(
+        [PREVIOUS_VERSION, VERSION].contains(&version),
+        "its format is {version}, and this release writes {VERSION}"
+    );
+    let ManifestFile { backup, splits, settings, layout, .. } =
+        decode_manifest_file::<Manifest>(version, text)?;
+    let layout = layout.unwrap_or_else(|| Layout::of_old(&backup.changes));
+    Ok(Manifest { splits, settings, layout, ..backup })
+}
+
+/// The version of the format that a manifest names.
+pub fn version_of(manifest: &[u8]) -> Result<u64> {
+    let file = serde_json::from_slice::<ManifestFile<serde::de::IgnoredAny>>(manifest);
+    file.ok().map(|file| file.version).with_context(damaged_manifest)
+}
+
+/// The complaint about a manifest that has changed.
+pub fn damaged_manifest() -> String {
+    format!("{MANIFEST} is damaged")
+}
