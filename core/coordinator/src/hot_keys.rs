@@ -68,8 +68,11 @@ impl HotKeys {
     /// Whether this step names a hot key at all, even if only to share it.
     #[inline]
     pub fn includes(&self, step: StepRef, now: Instant, ttl: Duration) -> bool {
-        self.slots.contains(step.slot())
-            && self.keys.get(step.key()).is_some_and(|report| now < report.renewed + ttl)
+        self.slots.contains(step.slot()) && self.includes_key(step.key(), now, ttl)
+    }
+
+    pub fn includes_key(&self, key: &[u8], now: Instant, ttl: Duration) -> bool {
+        self.keys.get(key).is_some_and(|report| now < report.renewed + ttl)
     }
 
     pub fn includes_any(&self, steps: StepsRef, now: Instant, ttl: Duration) -> bool {

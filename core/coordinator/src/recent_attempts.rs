@@ -16,7 +16,7 @@ use tallyport_model::{
     GroupId, Instant, Slot, Timestamp, coverage,
     protocol::{Attempt, Commit, Refusal, Relay, Status},
     request::{Outcome, Receipt},
-    step::OutputsRef,
+    step::{LateWrites, OutputsRef},
 };
 
 use crate::{Tuning, limits::RECENT_ATTEMPT_BYTES, parts::Part, routes::Routes};
@@ -45,6 +45,7 @@ struct Entry {
     since: Instant,
     shards: SmallVec<[GroupId; 8]>,
     receipt: Option<Box<OwedReceipt>>,
+    late: Option<Box<LateWrites>>,
 }
 
 /// What the participant that has locked the receipt is told of a commit.
@@ -76,10 +77,17 @@ impl RecentAttempts {
         receipt: Option<Box<OwedReceipt>>,
         since: Instant,
     ) {
-        let mut entry = Entry { state, since, shards: SmallVec::new(), receipt };
+        let mut entry = Entry { state, since, shards: SmallVec::new(), receipt, late: None };
         parts.iter().for_each(|part| entry.shards.push(part.shard));
         self.log_bytes += entry.size();
         self.log.push_back((attempt, entry));
+    }
+
+    /// The attempt that has just been noted has committed with these.
+    #[cold]
+    pub fn add_late_writes(&mut self, late: Box<LateWrites>) {
+        self.log_bytes += late.size();
+        self.log.back_mut().expect("an attempt has just been noted").1.late = Some(late);
     }
 
     fn sort_log(&mut self) {
@@ -101,7 +109,8 @@ impl RecentAttempts {
         entry.since = now;
         match (entry.state, result) {
             (State::Deciding, Ok((at, given))) => {
-                entry.state = State::Committed(at);
+                let (late, given) = LateWrites::split_from(given);
+                (entry.state, entry.late) = (State::Committed(at), late);
                 if let Some(Outcome::Committed { outputs, .. }) =
                     entry.receipt.as_mut().map(|owed| &mut owed.receipt.outcome)
                 {
@@ -129,7 +138,7 @@ impl RecentAttempts {
                 let owed = entry.receipt.as_deref().filter(|owed| owed.to == participant);
                 let receipt = owed.map(|owed| Box::new(owed.receipt.clone()));
                 let relay = owed.and_then(|owed| owed.relay.clone());
-                Some(Status::Committed(Commit { at, receipt, relay }))
+                Some(Status::Committed(Commit { at, receipt, relay, late: entry.late.clone() }))
             }
         }
     }
@@ -198,6 +207,7 @@ impl Entry {
         RECENT_ATTEMPT_BYTES
             + size_of_val(&self.shards[..])
             + self.receipt.as_ref().map_or(0, |it| it.size())
+            + self.late.as_ref().map_or(0, |it| it.size())
     }
 }
 
@@ -215,7 +225,13 @@ mod tests {
     use super::*;
 
     fn deciding() -> Entry {
-        Entry { state: State::Deciding, since: Instant(0), shards: SmallVec::new(), receipt: None }
+        Entry {
+            state: State::Deciding,
+            since: Instant(0),
+            shards: SmallVec::new(),
+            receipt: None,
+            late: None,
+        }
     }
 
     #[test]

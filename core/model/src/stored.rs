@@ -8,9 +8,11 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Address, Endpoint, GroupId, NodeId, Slot, Timestamp,
+    Address, Blob, Endpoint, GroupId, NodeId, Slot, Timestamp,
     protocol::{Attempt, Commit, Refusal, Relay, WriteResult},
+    request::Outcome,
     request::Receipt,
+    step::{LateWrites, Output, OutputRef},
     step::{Outputs, StepError, Stop},
 };
 
@@ -76,12 +78,15 @@ enum StoredRefusal {
     Large { bytes: u32 },
     Expired,
     Stopped(Box<Stop>),
+    Needs(Vec<Blob>),
 }
 
 /// A [`Commit`] in a row or in the shard map. Those are rare, so it is a copy.
 #[derive(Serialize, Deserialize)]
 pub struct StoredCommit {
     at: Timestamp,
+    /// Any late writes stand before its outputs, as they do in a transaction record. A commit that has only
+    /// those has a gap in place of the outputs, which no true receipt has.
     receipt: Option<Box<Receipt>>,
     relay: Option<StoredRelay>,
 }
@@ -94,7 +99,16 @@ struct StoredRelay {
 
 impl From<&Commit> for StoredCommit {
     fn from(commit: &Commit) -> StoredCommit {
-        let Commit { at, receipt, relay } = commit.clone();
+        let Commit { at, mut receipt, relay, late } = commit.clone();
+        // mutant: stored_commit_has_late_writes
+        if let Some(late) = late {
+            let outcome =
+                Outcome::Committed { outputs: [Output::Gap].into(), memo: Blob::default() };
+            let receipt = receipt.get_or_insert(Box::new(Receipt { fingerprint: 0, outcome }));
+            if let Outcome::Committed { outputs, .. } = &mut receipt.outcome {
+                *outputs = late.before(outputs.view());
+            }
+        }
         let relay =
             relay.map(|it| StoredRelay { keeper: it.keeper, participants: it.participants });
         StoredCommit { at, receipt, relay }
@@ -102,9 +116,18 @@ impl From<&Commit> for StoredCommit {
 }
 
 impl From<StoredCommit> for Commit {
-    fn from(StoredCommit { at, receipt, relay }: StoredCommit) -> Commit {
+    fn from(StoredCommit { at, mut receipt, relay }: StoredCommit) -> Commit {
+        let mut late = None;
+        if let Some(Outcome::Committed { outputs, .. }) = receipt.as_mut().map(|it| &mut it.outcome)
+            && let (found @ Some(_), rest) = LateWrites::split_from(outputs.view())
+        {
+            (late, *outputs) = (found, rest.to_outputs());
+            if outputs.first() == Some(OutputRef::Gap) {
+                receipt = None;
+            }
+        }
         let relay = relay.map(|it| Relay { keeper: it.keeper, participants: it.participants });
-        Commit { at, receipt, relay: relay.map(Box::new) }
+        Commit { at, receipt, relay: relay.map(Box::new), late }
     }
 }
 
@@ -121,5 +144,33 @@ pub(crate) mod commits {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Commits, D::Error> {
         let stored = Vec::<(Attempt, StoredCommit)>::deserialize(deserializer)?;
         Ok(stored.into_iter().map(|(attempt, it)| (attempt, it.into())).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::step::{Op, Step, Steps};
+
+    #[test]
+    fn a_stored_commit_keeps_its_late_writes_with_or_without_a_receipt() {
+        let op = Op::Add { field: None, amount: 7 };
+        let steps = Steps::from([Step { key: "a".into(), op, position: 1, answered: false }]);
+        let receipt = |outputs: &[Output]| {
+            let outcome = Outcome::Committed { outputs: outputs.to_vec().into(), memo: "m".into() };
+            Some(Box::new(Receipt { fingerprint: 9, outcome }))
+        };
+        for receipt in [None, receipt(&[]), receipt(&[Output::Integer(3)])] {
+            for late in [None, Some(Steps::new()), Some(steps.clone())] {
+                let late = late.map(|it| Box::new(LateWrites::new(it.view())));
+                let commit =
+                    Commit { at: Timestamp(5), receipt: receipt.clone(), relay: None, late };
+                let row = crate::codec::encode(&StoredCommit::from(&commit));
+                assert_eq!(
+                    Commit::from(crate::codec::decode::<StoredCommit>(&row).unwrap()),
+                    commit
+                );
+            }
+        }
     }
 }

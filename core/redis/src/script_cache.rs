@@ -1,5 +1,7 @@
 //! The scripts that a node knows by their SHA without asking a shard.
 
+pub(crate) mod habits;
+
 use std::{
     fmt,
     sync::{Mutex, MutexGuard},
@@ -10,6 +12,7 @@ use tallyport_model::{
     request::{IdempotencyKey, Request},
 };
 
+use self::habits::Habits;
 use crate::limits::MAX_ID_BYTES;
 
 /// Each of the two tables holds about so much.
@@ -46,7 +49,7 @@ pub fn is_for_library(request: &Request) -> bool {
 
 /// It is only a cache, so a copy is empty and all are equal.
 #[derive(Default)]
-pub struct ScriptCache(Mutex<Tables>);
+pub struct ScriptCache(Mutex<Tables>, Mutex<Habits>);
 
 #[derive(Clone)]
 pub(crate) struct Cached {
@@ -99,6 +102,10 @@ impl ScriptCache {
         if tables.generation < generation {
             *tables = Tables { generation, ..Tables::default() };
         }
+    }
+
+    pub(crate) fn habits(&self) -> MutexGuard<'_, Habits> {
+        self.1.lock().expect("a panic stops the node")
     }
 
     fn lock(&self) -> MutexGuard<'_, Tables> {

@@ -228,7 +228,7 @@ impl Counters {
                 self.failed_writes += 1
             }
             // The attempt was ended from outside, which says nothing about this shard.
-            Refusal::Wounded => {}
+            Refusal::Wounded | Refusal::Needs(_) => {}
             _ => self.shed_writes += 1,
         }
     }

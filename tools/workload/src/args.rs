@@ -118,6 +118,9 @@ pub struct Options {
     /// market: pay in by one transaction and buy by a second, which stays on one shard. The two count as one
     #[arg(long, help_heading = "Traffic")]
     pub prepaid: bool,
+    /// market: make each purchase one script over the market and the buyer's wallet, as for Redis
+    #[arg(long, conflicts_with = "prepaid", help_heading = "Traffic")]
+    pub one_script: bool,
     /// drop: read back a serial number
     #[arg(long, help_heading = "Traffic")]
     pub numbered: bool,

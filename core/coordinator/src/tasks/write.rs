@@ -20,6 +20,7 @@ mod batch;
 mod cost;
 mod failure;
 mod guards;
+mod lending;
 mod lock_order;
 mod replies;
 mod script_time;
@@ -34,7 +35,7 @@ use tallyport_model::{
     step::{Lifetimes, Outputs, Reason, SMALL_WRITE_BYTES, StepError, Steps, Traits},
 };
 
-use self::{batch::Batch, cost::Cost, failure::UnprovenFailure, guards::Guards};
+use self::{batch::Batch, cost::Cost, failure::UnprovenFailure, guards::Guards, lending::Lending};
 use crate::{
     admission::Resource,
     context::TaskContext,
@@ -99,6 +100,8 @@ pub struct Write {
     unproven_failure: Option<Box<UnprovenFailure>>,
     /// What is special to it if it is a batch of pipelined commands.
     batch: Option<Box<Batch>>,
+    /// What is special to it if it has a script that borrows keys.
+    lending: Option<Box<Lending>>,
 }
 
 enum Phase {
@@ -137,6 +140,9 @@ impl SpareWrites {
             }
             None => Box::new(Write::of(Parts::default(), cost, now)),
         };
+        if steps.has(Traits::SCRIPT) {
+            write.lending = Lending::of(&steps);
+        }
         write.parts.refill(steps, slots);
         if let Some(key) = idempotency_key {
             write.receipt = Some(write.parts.find_or_add(Slot::of(&key.id), slots));
@@ -147,7 +153,8 @@ impl SpareWrites {
 
     #[inline]
     pub fn keep(&mut self, mut write: Box<Write>) {
-        let is_plain = write.batch.is_none() && write.unproven_failure.is_none();
+        let is_plain =
+            write.batch.is_none() && write.unproven_failure.is_none() && write.lending.is_none();
         if self.0.len() < MAX_SPARE_REQUESTS && is_plain && write.parts.is_small() {
             (write.idempotency_key, write.phase) = (None, Phase::Deciding);
             self.0.push(write);
@@ -189,6 +196,7 @@ impl Write {
             guards: None,
             unproven_failure: None,
             batch: None,
+            lending: None,
         }
     }
 
@@ -324,14 +332,14 @@ impl Write {
         if self.parts.follow_splits(&context.routes.slots) {
             self.note_split(&context.routes.slots);
         }
-        if self.parts.is_outdated {
+        if self.lending.is_some() && !self.choose_home(context, now) || self.parts.is_outdated {
             return Some(self.give_up(Answer::Outdated, context));
         }
         if self.cost.keys > context.tuning.max_write_keys {
             return Some(self.abort(StepError { reason: Reason::TooLarge, position: 0 }, context));
         }
         if context.routes.may_any_be_full(now) && self.adds_to_full_shard(context, now) {
-            return Some(self.give_up(Answer::DiskFull, context));
+            return Some(self.refuse_unless_borrowing(Answer::DiskFull, context));
         }
         if let Some(shard) = self.shard_to_hear_from(context, now) {
             return Some(Progress::AwaitingLeader(shard));

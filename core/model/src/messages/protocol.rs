@@ -28,7 +28,7 @@ use crate::{
     key_scan::{KeyScan, Scope},
     read_batch::{BatchResult, Member},
     room::{Demand, LockName, Room},
-    step::{Lifetimes, Outputs, StepError, Steps, UnixMillis},
+    step::{LateWrites, Lifetimes, Outputs, StepError, Steps, UnixMillis},
     txn::receipt::{IdempotencyKey, Receipt},
 };
 
@@ -320,6 +320,8 @@ pub struct Commit {
     pub receipt: Option<Box<Receipt>>,
     /// Only for that participant too, and only if there are others.
     pub relay: Option<Box<Relay>>,
+    /// If any participant has lent a key to a script, what that has written to all such keys.
+    pub late: Option<Box<LateWrites>>,
 }
 
 /// Asks a shard to keep a copy of a commit's record, and to resolve these participants from it.
@@ -610,4 +612,6 @@ pub enum Refusal {
     Expired,
     /// A step failed with a text of its own.
     Stopped(Box<crate::step::Stop>),
+    /// A script at the anchor needs these keys of other shards, which have not been lent to it.
+    Needs(Vec<Blob>),
 }

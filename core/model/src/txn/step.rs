@@ -7,6 +7,7 @@ mod edit;
 mod flat;
 pub mod float;
 mod keyspace;
+mod loan;
 mod outputs;
 mod pairs;
 mod priority;
@@ -17,7 +18,8 @@ mod timed;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    edit::*, flat::*, keyspace::*, outputs::*, pairs::*, reply::ReplyToken, script::*, timed::*,
+    edit::*, flat::*, keyspace::*, loan::*, outputs::*, pairs::*, reply::ReplyToken, script::*,
+    timed::*,
 };
 use crate::{
     Blob, Timestamp,
@@ -175,6 +177,7 @@ impl Op {
     /// to live does not count, because that is a way to delete it.
     pub fn may_add_data(&self) -> bool {
         match self {
+            Op::Script(op) if matches!(**op, ScriptOp::Lend(_)) => op.writes(),
             // What a script does is known only once it has been expanded.
             Op::Delete { .. } | Op::Keyspace(_) | Op::Script(_) => false,
             Op::WriteOp { edit, .. } => !matches!(
@@ -246,6 +249,9 @@ pub enum Output {
     Reply(Blob),
     /// Only on the way to the anchor, in the place of an output that the anchor will give.
     Gap,
+    /// Flat steps, which no client sees. On the way to the anchor they rebuild a key that is
+    /// [lent](ScriptOp::Lend), and from it they are [`LateWrites`].
+    Steps(Blob),
 }
 
 /// A counter's value as a step would see it if its attempt were the first of those to which the
@@ -277,7 +283,7 @@ impl Output {
         match self {
             Output::Nil | Output::Integer(_) | Output::Failed(_) => 0,
             Output::Delegated(_) | Output::Gap => 0,
-            Output::String(text) | Output::Reply(text) => text.len(),
+            Output::String(text) | Output::Reply(text) | Output::Steps(text) => text.len(),
             Output::Fields(pairs) => pairs.size(),
         }
     }

@@ -249,17 +249,16 @@ pub(super) fn add_commits(plan: &mut RecoveryPlan, commits: &[(GroupId, Attempt,
 /// attempt. The ID's shard is left out, since only its own commit has the receipt.
 pub(super) fn share_commits(plan: &mut RecoveryPlan, audits: &BTreeMap<GroupId, Audit>) {
     let found = rebuilds(plan).flat_map(|(_, it)| &it.commits);
-    let found: BTreeMap<_, _> = found.map(|(attempt, commit)| (*attempt, commit.at)).collect();
+    let shareable = |it: &Commit| Commit { receipt: None, relay: None, ..it.clone() };
+    let found: BTreeMap<_, _> = found.map(|(attempt, it)| (*attempt, shareable(it))).collect();
     let findings =
         audits.iter().flat_map(|(&shard, it)| it.findings.iter().map(move |it| (shard, it)));
     let intents = findings.filter(|(_, it)| {
         // mutant: shared_commit
         it.state == PartState::Pending && !it.writes.is_empty() && it.id.is_none()
     });
-    let shared = intents.filter_map(|(shard, it)| {
-        let commit = Commit { at: *found.get(&it.attempt)?, receipt: None, relay: None };
-        Some((shard, it.attempt, commit))
-    });
+    let shared = intents
+        .filter_map(|(shard, it)| Some((shard, it.attempt, found.get(&it.attempt)?.clone())));
     add_commits(plan, &shared.collect::<Vec<_>>());
 }
 

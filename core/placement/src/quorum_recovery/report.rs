@@ -315,8 +315,11 @@ mod tests {
     #[test]
     fn an_intent_that_the_plan_commits_is_shown_so_though_its_anchors_finding_is_omitted() {
         let (attempt, [anchor, participant]) = (Attempt::default(), [0, 1].map(GroupId));
-        let commits =
-            vec![(participant, attempt, Commit { at: Timestamp(1), receipt: None, relay: None })];
+        let commits = vec![(
+            participant,
+            attempt,
+            Commit { at: Timestamp(1), receipt: None, relay: None, late: None },
+        )];
         let intent = Finding {
             attempt,
             first_start: None,

@@ -369,7 +369,7 @@ fn an_intent_that_a_copy_of_its_record_commits_between_two_audits_is_not_listed_
         commits: vec![(
             GroupId(0),
             attempt,
-            Commit { at: Timestamp(1), receipt: None, relay: None },
+            Commit { at: Timestamp(1), receipt: None, relay: None, late: None },
         )],
         in_doubt: vec![(Attempt { incarnation: 9, ..attempt }, coordinator)],
         ..applied.clone()
@@ -393,7 +393,7 @@ fn an_intent_that_a_copy_of_its_record_commits_between_two_audits_is_not_listed_
 #[test]
 fn a_survivors_intent_is_applied_and_listed_so_if_only_its_coordinator_remembers_the_commit() {
     let attempt = Attempt::default();
-    let commit = Commit { at: Timestamp(1), receipt: None, relay: None };
+    let commit = Commit { at: Timestamp(1), receipt: None, relay: None, late: None };
     let forgotten = Finding {
         attempt,
         first_start: None,
@@ -434,7 +434,7 @@ fn a_survivors_intent_is_applied_and_listed_so_if_only_its_coordinator_remembers
 #[test]
 fn an_intent_is_listed_as_applied_only_if_the_plan_has_its_own_shards_commit() {
     let attempt = Attempt::default();
-    let commit = Commit { at: Timestamp(1), receipt: None, relay: None };
+    let commit = Commit { at: Timestamp(1), receipt: None, relay: None, late: None };
     for (id, state) in [(None, PartState::Pending), (Some("order-17".into()), PartState::Aborted)] {
         let open = Finding {
             attempt,

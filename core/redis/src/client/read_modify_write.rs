@@ -216,7 +216,7 @@ impl ReadModifyWrite {
                 self.read_phase().rewind();
             }
             (Response::Answer(Answer::Outdated), _) => {
-                self.plan.scripts().into_iter().for_each(|scripts| scripts.run_here = true);
+                self.plan.scripts().into_iter().for_each(Scripts::take_back);
                 coverage::reached("a read-modify-write starts again");
                 return Ok(Next::AskTime(self));
             }
@@ -281,6 +281,12 @@ impl ReadModifyWrite {
     /// If it has scripts, whether they are to run in the session.
     pub fn scripts_run_here(&self) -> Option<bool> {
         Some(self.plan.read_phase.as_ref()?.scripts.as_ref()?.run_here)
+    }
+
+    /// Whether it has scripts that are to run in the session, or one that borrows keys.
+    pub fn must_go_alone(&self) -> bool {
+        let scripts = self.plan.read_phase.as_ref().and_then(|it| it.scripts.as_ref());
+        scripts.is_some_and(|scripts| scripts.run_here || scripts.is_borrowing())
     }
 
     /// Makes its scripts run with the rights that the user has now.

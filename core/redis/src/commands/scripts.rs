@@ -1,7 +1,8 @@
 //! `EVAL`, its kin, and `SCRIPT`.
 //!
-//! A script whose declared keys are on one shard is a step that the shard's leader runs. Any other, and
-//! one that turns out to need more than that shard, [runs in its session](in_session). Either way
+//! A script whose declared keys are on one shard is a step that the shard's leader runs. So is one that is
+//! [known](crate::script_cache::habits) to write across shards, which borrows its other keys. Any other, and
+//! one that turns out to need more than its leader has, [runs in its session](in_session). Either way
 //! [`calls`] turns its commands into steps. The [`library`] keeps scripts by their SHA.
 
 pub mod calls;
@@ -25,7 +26,7 @@ use crate::{
     plan::{Plan, scripts::Purpose},
     reply::ReplyFormat,
     resp::{Arguments, Replies, integer, is},
-    script_cache::{Sha, parse_sha, sha_of},
+    script_cache::{Sha, habits::Uses, parse_sha, sha_of},
 };
 
 const BY_TEXT: &str = "script numkeys [key...] [argument...]";
@@ -110,8 +111,14 @@ impl<'a> Invocation<'a> {
         };
         let mut shards = self.keys.iter().map(|key| setting.slots.owner_of_key(key));
         let is_spread = shards.next().is_none_or(|first| shards.any(|other| other != first));
+        let (position, is_first) = (plan.position, !plan.has_unexpanded_script());
+        let scripts = plan.scripts()?;
+        let loans = is_first.then(|| scripts.offer_loans(&script, position, is_spread)).flatten();
+        let needs_session = loans.is_none() && (is_spread || scripts.is_borrowing());
         // Each step takes its source to the leader, however briefly the client has named it.
-        if is_spread || !plan.scripts()?.run_here && plan.afford(0, script.source.len()).is_err() {
+        if needs_session
+            || !plan.scripts()?.run_here && plan.afford(0, script.source.len()).is_err()
+        {
             plan.run_scripts_here()?;
         }
         let scripts = plan.scripts()?;
@@ -127,7 +134,24 @@ impl<'a> Invocation<'a> {
         }
         let may_write = script.writes == Writes::Allowed;
         plan.ask(self.keys.get(0).ok_or(Error::Deferred)?, Op::from(ScriptOp::Run(script)))?;
-        self.declare(1, may_write, plan).map(|()| ReplyFormat::Value)
+        self.declare(1, may_write, plan)?;
+        if let Some(uses) = loans.filter(|_| plan.scripts().is_ok_and(|it| !it.run_here)) {
+            self.offer(&uses, plan)?;
+        }
+        Ok(ReplyFormat::Value)
+    }
+
+    /// Offers each key that it is expected to use. One that it names twice is lent once, for both uses.
+    fn offer(&self, uses: &Uses, plan: &mut Plan) -> Result {
+        let named = || self.keys.iter().zip(uses.iter().copied());
+        for (place, key) in self.keys.iter().enumerate() {
+            let usage = named().filter(|it| it.0 == key).filter_map(|it| it.1).max();
+            // mutant: key_is_lent_once
+            if let Some(usage) = usage.filter(|_| named().take(place).all(|it| it.0 != key)) {
+                plan.apply(key, Op::from(ScriptOp::Lend(usage)))?;
+            }
+        }
+        Ok(())
     }
 
     /// Names its keys from this one on.

@@ -8,7 +8,7 @@ use tallyport_model::{
     Blob, Slot, SlotMap,
     key_scan::{Cursor, Scope},
     request::{Answer, Outcome},
-    step::{MAX_SCRIPT_WORK, Op, Reason, SHORT_SCRIPT_WORK, Step, StepError, Writes},
+    step::{MAX_SCRIPT_WORK, Op, Reason, SHORT_SCRIPT_WORK, Script, Step, StepError, Writes},
     users::User,
 };
 
@@ -18,6 +18,7 @@ use crate::{
     audit::ScriptDenials,
     error::{Result, SCRIPT_WAITS_TOO_OFTEN},
     reply::outcome::settled,
+    script_cache::habits::{SourceHash, Uses},
 };
 
 /// Even on an idle worker, a try that is paced for so long has used most of its command's time.
@@ -55,6 +56,8 @@ pub struct Scripts {
     pub setting: Setting,
     /// Whether they run in the session, because no one leader can run them.
     pub run_here: bool,
+    /// The position of the first script that might borrow keys, and the loans that it offers, if any.
+    offer: Option<(u32, Option<(SourceHash, Uses)>)>,
     /// The different sources of a block or a `TXN`.
     pub working_set: tallyport_lua::WorkingSet,
     /// Whether they are compiled only so that a pipeline can learn their keys.
@@ -83,6 +86,7 @@ impl Scripts {
     pub fn new(setting: Setting) -> Scripts {
         Scripts {
             run_here: setting.is_pinned,
+            offer: None,
             setting,
             working_set: tallyport_lua::WorkingSet::default(),
             is_queuing: false,
@@ -98,6 +102,28 @@ impl Scripts {
             is_library_unavailable: false,
             existing: BTreeMap::new(),
         }
+    }
+
+    /// The loans with which the script at this position is to run at a leader. Only one script can have any.
+    pub fn offer_loans(&mut self, script: &Script, position: u32, is_spread: bool) -> Option<Uses> {
+        (!self.run_here && script.writes == Writes::Allowed).then_some(())?;
+        let cache = &self.setting.policy.scripts;
+        let offer = || (position, cache.habits().offer(script, is_spread));
+        let (first, loans) = *self.offer.get_or_insert_with(offer);
+        loans.filter(|_| first == position).map(|(_, uses)| uses)
+    }
+
+    /// Whether its request offers loans, and so cannot share a transaction with others.
+    pub fn is_borrowing(&self) -> bool {
+        !self.run_here && matches!(self.offer, Some((_, Some(_))))
+    }
+
+    /// Its request has been answered as outdated, so from now on its scripts run here.
+    pub fn take_back(&mut self) {
+        if let (false, Some((_, Some((name, _))))) = (self.run_here, self.offer) {
+            self.setting.policy.scripts.habits().note_return(name);
+        }
+        self.run_here = true;
     }
 
     /// A new try begins, which must not rest on what earlier ones read.

@@ -214,7 +214,7 @@ impl Pipeline {
     pub fn attach_read_modify_write(&mut self, read_modify_write: Box<ReadModifyWrite>) {
         let bytes = size_of::<ReadModifyWrite>() + read_modify_write.memory();
         let entry = self.last_with_rare();
-        entry.must_go_alone |= read_modify_write.scripts_run_here() == Some(true);
+        entry.must_go_alone |= read_modify_write.must_go_alone();
         entry.has_scripts = read_modify_write.scripts_run_here().is_some();
         entry.rare().read_modify_write = Some(read_modify_write);
         entry.bytes += bytes;

@@ -4,6 +4,7 @@
 
 mod draft;
 mod load;
+mod loan;
 mod memo;
 mod need;
 mod order;
@@ -27,6 +28,7 @@ use tallyport_model::{
 pub use self::{
     draft::{Draft, Exit, FlatSteps},
     load::Limits,
+    loan::Loans,
     order::{RequestIndex, RequestOutputs},
     trial::Trial,
 };

@@ -267,6 +267,7 @@ impl LogScan {
         request: &AuditRequest,
     ) -> Result<(), Malformed> {
         for (attempt, record) in decode_page(page)? {
+            let late = record.as_ref().and_then(Record::late_writes);
             let Some(Record { result: Ok(done), keeper: Some(_), anchor, unresolved, .. }) = record
             else {
                 continue;
@@ -279,14 +280,15 @@ impl LogScan {
             };
             if request.rebuilt.get(&shard).is_some_and(is_lost) {
                 let relay = Relay::to_others(anchor, &unresolved);
-                let commit = Commit { at: done.at, receipt: None, relay };
+                let commit = Commit { at: done.at, receipt: None, relay, late: late.clone() };
                 self.audit.commits.push((shard, attempt, commit));
             }
             for &participant in &unresolved {
                 if let Some(shard) =
                     self.holder_of_intent(participant, attempt, &unresolved, request)
                 {
-                    let commit = Commit { at: done.at, receipt: None, relay: None };
+                    let commit =
+                        Commit { at: done.at, receipt: None, relay: None, late: late.clone() };
                     self.audit.commits.push((shard, attempt, commit));
                 }
             }

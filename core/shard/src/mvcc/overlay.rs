@@ -123,6 +123,7 @@ impl Overlay {
                 ScriptOp::Returned { .. } | ScriptOp::Timed(_) | ScriptOp::Declare { .. } => {
                     Output::Nil
                 }
+                ScriptOp::Lend(usage) => self.lend(key, *usage)?,
                 ScriptOp::Reply(reply) => Output::Reply(reply.clone()),
                 // mutant: script_error_undoes_all
                 ScriptOp::Stop(_) => return Err(Reason::Error),

@@ -7,8 +7,8 @@ use tallyport_model::{
     records::{Decide, Decided, Prepared},
     request::{MAX_RECEIPT_BYTES, Outcome, Receipt},
     step::{
-        DelegationId, Lifetimes, MAX_WRITE_REPLY_BYTES, OutputRef, Outputs, OutputsRef, Reason,
-        StepError,
+        DelegationId, LateWrites, Lifetimes, MAX_WRITE_REPLY_BYTES, OutputRef, Outputs, OutputsRef,
+        Reason, StepError,
     },
 };
 
@@ -33,6 +33,7 @@ pub struct Reply {
     bytes: usize,
     /// What it adds to each counter that is delegated to this anchor.
     delegated: Vec<(DelegationId, i64)>,
+    late: Option<Box<LateWrites>>,
 }
 
 impl Leader {
@@ -110,8 +111,8 @@ impl Leader {
                         OutputRef::Integer(value)
                     }
                 }
+                Some(OutputRef::Steps(_)) | None => continue,
                 Some(output) => output,
-                None => continue,
             };
             reply.bytes += output.size();
             reply.outputs.push(output);
@@ -126,6 +127,23 @@ impl Leader {
         Ok(reply)
     }
 
+    /// Adds what a script has written to lent keys, which the record must keep.
+    #[inline]
+    pub(super) fn add_late_writes(
+        &self,
+        reply: Reply,
+        late: Option<Box<LateWrites>>,
+    ) -> Result<Reply, Refusal> {
+        let has_room = |it: &LateWrites| {
+            entry_size::has_room_for_record(it.size(), &self.txn_records, &self.cache)
+        };
+        if late.as_deref().is_none_or(has_room) {
+            Ok(Reply { late, ..reply })
+        } else {
+            Err(Refusal::Busy)
+        }
+    }
+
     /// Writes the anchor's own keys, the receipt if it belongs here, and the transaction record, in one batch.
     #[inline(never)]
     pub(super) fn commit(
@@ -133,7 +151,7 @@ impl Leader {
         to: Address,
         decide: &Decide,
         (writes, place): (Writes, Option<ReceiptPlace>),
-        Reply { outputs, bytes, delegated }: Reply,
+        Reply { mut outputs, bytes, delegated, late }: Reply,
         clock: &mut Clock,
     ) {
         let (attempt, keys) = (decide.txn_meta.attempt, writes.keys);
@@ -160,7 +178,11 @@ impl Leader {
                 self.history.store_receipt(origin, place, &receipt, stamp, clock, context!(self));
             }
         }
-        let kept = self.entry_size().keep_for_record(&outputs, bytes, &mut self.outbox);
+        let mut kept = self.entry_size().keep_for_record(&outputs, bytes, &mut self.outbox);
+        if let Some(late) = late {
+            coverage::reached("a script commits with keys that were lent to it");
+            (kept, outputs) = (late.before(kept.view()), late.before(outputs.view()));
+        }
         let record = Record {
             result: Ok(WriteResult { at: stamp.at, outputs: kept }),
             anchor: decide.txn_meta.anchor,

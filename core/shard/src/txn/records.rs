@@ -488,7 +488,7 @@ impl TxnRecords {
         for (attempt, record) in records {
             let relay = Relay { keeper: at, participants: record.unresolved.to_vec() };
             let done = record.result.as_ref().expect("only a commit has participants");
-            let copy = Record::copy(record.anchor, done.at, relay);
+            let copy = Record::copy(record.anchor, done.at, relay, record.late_writes().as_deref());
             codec::encode_into(&(attempt, Some(copy)), &mut lines);
         }
         if !lines.is_empty() {

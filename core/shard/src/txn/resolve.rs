@@ -116,6 +116,7 @@ impl Leader {
     #[cold]
     fn commit_by_plan(&mut self, mut intent: Box<Intent>, commit: Commit, clock: &mut Clock) {
         let (attempt, plan) = (intent.holder.owner.attempt, intent.make_plan(&mut self.cache));
+        plan.take_late_writes(commit.late.as_deref(), &mut self.cache);
         let _activity = plan.enter(Action::Resolve, attempt, plan.id(&self.cache));
         let name = BlockedRequest::Intent(attempt);
         intent.wait = plan.load(name, Limits::Replay, &mut self.cache, &mut self.outbox).err();
@@ -335,7 +336,7 @@ fn keep_copy(attempt: Attempt, anchor: Slot, commit: Commit, ctx: &mut TxnContex
         std::hint::cold_path();
         coverage::reached("a shard keeps a copy of a commit's record");
         ctx.txn_records.note_commit(commit.at);
-        let copy = Record::copy(anchor, commit.at, *relay);
+        let copy = Record::copy(anchor, commit.at, *relay, commit.late.as_deref());
         ctx.txn_records.decide(attempt, copy, ctx.outbox);
     }
 }

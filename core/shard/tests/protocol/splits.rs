@@ -335,7 +335,7 @@ fn a_child_applies_the_commits_that_were_added_to_its_handover() {
         let rows = Leader::txn_records_query().answer(&harness.shard('d').committed_rows());
         let summary = LogScan::new(group('d'), SlotMap::even(SHARDS), rows).summarize().unwrap();
         let at = harness.shard('d').clock.issue();
-        let commit = |&attempt| (attempt, Commit { at, receipt: None, relay: None });
+        let commit = |&attempt| (attempt, Commit { at, receipt: None, relay: None, late: None });
         let commits = Vec::from_iter(summary.attempts.keys().map(commit));
         cut(&copy, &mut harness);
         harness.shard('d').leader.amend_handover(&commits);

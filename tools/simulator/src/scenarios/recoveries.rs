@@ -306,7 +306,7 @@ fn a_rebuilt_anchor_takes_the_copy_of_a_record_before_a_push_in_the_turn_of_its_
     // An audit finds a copy of its record.
     let mut command = Command::new(&mut run, SURVIVOR, &LOST);
     let relay = Relay::to_others(anchor, &[participant]);
-    let commit = Commit { at: start_ts + millis(50), receipt: None, relay };
+    let commit = Commit { at: start_ts + millis(50), receipt: None, relay, late: None };
     let audit = Audit { commits: vec![(shards[0], attempt, commit)], ..Audit::default() };
     while matches!(command.poll(&mut run, 1, |_| false), AdminAnswer::Waiting(_)) {
         let (group, result) = (GroupId(2), InspectionResult::Audit(audit.clone()));

@@ -37,12 +37,20 @@ const STARTING_LOTS: u32 = 500;
 const LOT_UNITS: i64 = 24;
 const MAX_PRICE: i64 = 50;
 const PAGE: usize = 10;
+/// The keys of `buy.lua`.
+const BOOKS: [&str; 5] = ["asks", "lots", "credit", "goods", "volume"];
 
-const SOURCES: [&str; 4] = [
+const SOURCES: [&str; 5] = [
     include_str!("market/buy.lua"),
     include_str!("market/collect.lua"),
     include_str!("market/bid.lua"),
     include_str!("market/auction.lua"),
+    concat!(
+        "local function buy()\n",
+        include_str!("market/buy.lua"),
+        "end\n",
+        include_str!("market/purchase.lua")
+    ),
 ];
 
 /// In the order of [`SOURCES`].
@@ -52,12 +60,14 @@ enum Script {
     Collect,
     Bid,
     Auction,
+    Purchase,
 }
 
 pub struct Market {
     dataset: Dataset,
     markets: Popularity,
     prepaid: bool,
+    one_script: bool,
     digests: OnceLock<Vec<String>>,
 }
 
@@ -90,7 +100,8 @@ impl Economy for Market {
     fn new(dataset: Dataset, options: &Options) -> Market {
         let exponent = if options.even { 0.0 } else { 1.0 };
         let markets = Popularity::new(MARKET, options.markets, exponent);
-        Market { dataset, markets, prepaid: options.prepaid, digests: OnceLock::new() }
+        let Options { prepaid, one_script, .. } = *options;
+        Market { dataset, markets, prepaid, one_script, digests: OnceLock::new() }
     }
 
     fn accounts(&self) -> impl Iterator<Item = Tag> + Send {
@@ -142,6 +153,12 @@ impl Economy for Market {
         let [auction, credit, goods] = ["auction", "credit", "goods"].map(|kind| market.key(kind));
         match errand {
             Errand::Prepay(units) => pay_in(&mut call, units * MAX_PRICE),
+            Errand::Buy(units) if self.one_script => {
+                let mut keys = BOOKS.map(|kind| market.key(kind)).to_vec();
+                keys.extend([market.wallet(), trader.wallet()]);
+                let arguments = [name, number(units), number(MAX_PRICE)];
+                self.run(&mut call, Script::Purchase, &keys, &arguments);
+            }
             Errand::Buy(units) => {
                 pay_in(&mut call, units * MAX_PRICE);
                 self.buy(&mut call, units);
@@ -232,7 +249,7 @@ impl Market {
 
     fn buy(&self, call: &mut Call<Visit>, units: i64) {
         let Visit { trader, market, .. } = call.job;
-        let keys = ["asks", "lots", "credit", "goods", "volume"].map(|kind| market.key(kind));
+        let keys = BOOKS.map(|kind| market.key(kind));
         self.run(
             call,
             Script::Buy,

@@ -6,7 +6,7 @@ use tallyport_model::{
     protocol::{Relay, ToShard, TxnMeta},
     records::{self, List, Names},
     request::{Outcome, Receipt},
-    step::{Claimant, Lifetimes, OutputsRef, Traits},
+    step::{Claimant, LateWrites, Lifetimes, OutputsRef, Traits},
 };
 
 use super::{Phase, Write, earlier, lock_order};
@@ -29,10 +29,10 @@ impl Write {
         assert!(self.attempt().is_none(), "attempts overlap");
         assert!(self.parts.shards == context.routes.shards(), "its division is out of date");
         let (has_script, has_reservation) = (steps.has(Traits::SCRIPT), steps.has(Traits::RESERVE));
-        if has_script {
+        self.anchor = self.plan_locks(context, now);
+        if has_script && self.parts.len() > 1 {
             self.withhold_unordered_time();
         }
-        self.anchor = self.plan_locks(context, now);
         let attempt = context.new_request_id(clock).to_attempt();
         let first_start_ts = match self.attempts {
             0 if has_reservation => {
@@ -165,8 +165,11 @@ impl Write {
         if self.parts.len() > 1 {
             let may_commit = matches!(state, State::Deciding | State::Committed(_));
             let to = self.receipt_at().filter(|_| may_commit);
+            let (late, outputs) = LateWrites::split_from(outputs);
             let receipt = to.and_then(|to| self.owed_receipt(to, outputs));
             context.recent_attempts.note(self.txn_meta.attempt, state, &self.parts, receipt, now);
+            // mutant: coordinator_keeps_late_writes
+            late.into_iter().for_each(|late| context.recent_attempts.add_late_writes(late));
         }
     }
 

@@ -94,8 +94,10 @@ impl Write {
                 return self.handle_step_error(Failure::Stopped(stop), context);
             }
             Refusal::Expired => Progress::Done(Answer::Expired),
-            Refusal::Blocked => self.give_up(Answer::Unavailable, context),
-            Refusal::DiskFull => self.give_up(Answer::DiskFull, context),
+            Refusal::Needs(keys) if self.will_borrow(&keys) => return None,
+            Refusal::Needs(_) => self.give_up(Answer::Outdated, context),
+            Refusal::Blocked => self.refuse_unless_borrowing(Answer::Unavailable, context),
+            Refusal::DiskFull => self.refuse_unless_borrowing(Answer::DiskFull, context),
             Refusal::Busy => {
                 // The pause grows with the wait so far, so a full queue is not asked ever harder. But it
                 // starts short, or one refusal after a long wait for a lock would use up the deadline.
@@ -110,6 +112,12 @@ impl Write {
         })
     }
 
+    /// A script borrows keys that it may not use this time, so only its session can tell if it must be refused.
+    #[cold]
+    pub(super) fn refuse_unless_borrowing(&self, error: Answer, context: &TaskContext) -> Progress {
+        self.give_up(if self.lending.is_some() { Answer::Outdated } else { error }, context)
+    }
+
     /// A step has failed. If the steps were worked out from an earlier read, by us or by a client that
     /// watches it, that may be only because they are out of date. The shard that failed them knows
     /// only about its own keys. So the failure stands only if none of the keys that were consulted
@@ -118,7 +126,10 @@ impl Write {
         // An earlier script may write the failed step's key without declaring it. Only its session can tell.
         let (steps, position) = (self.parts.all_steps(), failure.error().position);
         let mut earlier_writes = steps.iter().filter(|it| it.writes() && it.position() < position);
-        if steps.has(Traits::SCRIPT) && earlier_writes.any(|it| it.to_step().script().is_some()) {
+        let is_of_loan = self.lending.is_some() && failure.error().reason == Reason::TooLarge;
+        if is_of_loan
+            || steps.has(Traits::SCRIPT) && earlier_writes.any(|it| it.to_step().script().is_some())
+        {
             coverage::reached("a failure after a script is left to its session");
             return Some(self.give_up(Answer::Outdated, context));
         }

@@ -32,11 +32,25 @@ impl Write {
         let may_meet_others = context.hot_keys.may_include_any(steps) || steps.answered() > 0;
         let is_planned = self.parts.len() > 1 && (may_meet_others || self.is_contended);
         let contended = is_planned.then(|| self.plan_contended_locks(context, now)).flatten();
-        contended.unwrap_or_else(|| self.costliest_part())
+        match self.parts.all_steps().has(Traits::SCRIPT) {
+            true => self.anchor_of_script(contended),
+            false => contended.unwrap_or_else(|| self.costliest_part()),
+        }
+    }
+
+    /// A script that borrows keys runs at the anchor. Any other can tell the time there, whatever else is done.
+    #[cold]
+    fn anchor_of_script(&self, contended: Option<usize>) -> usize {
+        let home = self.lending.as_ref().and_then(|lending| self.parts.find(lending.home));
+        home.or(contended).or(self.part_with_scripts()).unwrap_or_else(|| self.costliest_part())
     }
 
     #[inline(never)]
-    fn plan_contended_locks(&mut self, context: &TaskContext, now: Instant) -> Option<usize> {
+    pub(super) fn plan_contended_locks(
+        &mut self,
+        context: &TaskContext,
+        now: Instant,
+    ) -> Option<usize> {
         self.choose_lock_order(context, now);
         self.contended_part(context, now)
     }
@@ -108,6 +122,8 @@ impl Write {
             coverage::reached("a wounded attempt gives way");
         } else if waits_unordered && self.has_asked_for_hot_key() {
             coverage::reached("an attempt that waits for a cold key gives way on its hot keys");
+        } else if self.should_stop_borrowing(context, now) {
+            coverage::reached("a script stops waiting to borrow a hot key");
             // mutant: out_of_order_yields
         } else if self.is_out_of_order(context, now) {
             coverage::reached("an attempt that locks out of order gives way");

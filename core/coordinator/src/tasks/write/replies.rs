@@ -5,7 +5,7 @@ use tallyport_model::{
     protocol::{Refusal, ToCoordinator},
     records::{Decided, Prepared},
     request::max_reply_bytes,
-    step::{Reason, StepError, Traits},
+    step::{LateWrites, Reason, StepError, Traits},
 };
 
 use super::{Phase, Write, lock_order};
@@ -60,7 +60,9 @@ impl Write {
         let fits = self.reply_bytes <= max_reply_bytes(self.idempotency_key.as_ref())
             && self.edited_bytes <= context.tuning.max_edited_bytes;
         if !fits {
-            let error = StepError { reason: Reason::TooLarge, position: 0 };
+            // Copies of keys have been counted, which a session would not need.
+            let reason = if self.lending.is_some() { Reason::Outdated } else { Reason::TooLarge };
+            let error = StepError { reason, position: 0 };
             return self.refuse_attempt(Refusal::Failed(error), context, now);
         }
         // mutant: vote_sends_next_prepare
@@ -97,7 +99,11 @@ impl Write {
         if self.committed_at.replace(at).is_none() {
             self.note_end(State::Committed(at), outputs, context, now);
         }
-        if outputs.len() != self.parts.answered() {
+        let (outputs, loans) = match &self.lending {
+            Some(lending) => (LateWrites::split_from(outputs).1, lending.loans),
+            None => (outputs, 0),
+        };
+        if outputs.len() + loans != self.parts.answered() {
             // The outputs were too large for the record, and so for this answer to a
             // repeated Decide. The first answer has them, and may only be slower.
             self.awaits_first_answer = true;
@@ -168,7 +174,12 @@ impl Write {
                 // After a split, this may answer a second copy of a Prepare that was granted.
                 let part = &mut self.parts[index];
                 part.sent = part.sent.filter(|_| refusal == Refusal::Wounded);
-                self.refuse_attempt(refusal, context, now)
+                let is_retried = self.moves_home_to(index, &refusal);
+                self.refuse_attempt(
+                    if is_retried { Refusal::Wounded } else { refusal },
+                    context,
+                    now,
+                )
             }
             ToCoordinator::Decided { result: Err(refusal), .. } => match refusal {
                 _ if !self.is_deciding_on(shard, context) => None,

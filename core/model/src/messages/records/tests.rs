@@ -38,7 +38,12 @@ fn requests() -> Vec<ToShard> {
     let (participant, at) = (Slot(13), Timestamp(14));
     let outcome = Outcome::Committed { outputs: outputs(), memo: "memo".into() };
     let receipt = Some(Box::new(Receipt { fingerprint: 15, outcome }));
-    let commit = Commit { at, receipt, relay: Relay::to_others(Slot(16), &[Slot(17), Slot(18)]) };
+    let commit = Commit {
+        at,
+        receipt,
+        relay: Relay::to_others(Slot(16), &[Slot(17), Slot(18)]),
+        late: None,
+    };
     let read = |(pass, confirmation)| ToShard::Read {
         request_id,
         at,

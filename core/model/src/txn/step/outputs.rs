@@ -25,6 +25,7 @@ pub enum OutputRef<'a> {
     Delegated(DelegatedValue),
     Reply(#[serde(serialize_with = "as_bytes")] &'a [u8]),
     Gap,
+    Steps(#[serde(serialize_with = "as_bytes")] &'a [u8]),
 }
 
 pub(super) fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -39,13 +40,14 @@ const FAILED: u8 = 4;
 const DELEGATED: u8 = 5;
 const REPLY: u8 = 6;
 const GAP: u8 = 7;
+const STEPS: u8 = 8;
 
 impl<'a> OutputRef<'a> {
     /// See [`Output::size`].
     #[inline]
     pub fn size(self) -> usize {
         match self {
-            OutputRef::String(text) | OutputRef::Reply(text) => text.len(),
+            OutputRef::String(text) | OutputRef::Reply(text) | OutputRef::Steps(text) => text.len(),
             OutputRef::Fields(pairs) => pairs.size(),
             _ => 0,
         }
@@ -62,6 +64,7 @@ impl<'a> OutputRef<'a> {
             OutputRef::Delegated(value) => Output::Delegated(Box::new(value)),
             OutputRef::Reply(text) => Output::Reply(text.into()),
             OutputRef::Gap => Output::Gap,
+            OutputRef::Steps(steps) => Output::Steps(steps.into()),
         }
     }
 
@@ -83,7 +86,10 @@ impl<'a> OutputRef<'a> {
                 out.extend_from_slice(packed);
             }
             OutputRef::Gap => out.push(GAP),
-            OutputRef::Failed(_) | OutputRef::Delegated(_) | OutputRef::Reply(_) => {
+            OutputRef::Failed(_)
+            | OutputRef::Delegated(_)
+            | OutputRef::Reply(_)
+            | OutputRef::Steps(_) => {
                 codec::encode_into(&self, out);
             }
         }
@@ -111,6 +117,7 @@ impl<'a> OutputRef<'a> {
             DELEGATED => OutputRef::Delegated(take_rare(bytes)?),
             REPLY => OutputRef::Reply(take_text(bytes)?),
             GAP => OutputRef::Gap,
+            STEPS => OutputRef::Steps(take_text(bytes)?),
             _ => return None,
         })
     }
@@ -162,6 +169,7 @@ impl Output {
             Output::Delegated(value) => OutputRef::Delegated(**value),
             Output::Reply(text) => OutputRef::Reply(text),
             Output::Gap => OutputRef::Gap,
+            Output::Steps(steps) => OutputRef::Steps(steps),
         }
     }
 }
@@ -274,6 +282,12 @@ impl<'a> OutputsRef<'a> {
         let mut rest = rest;
         let length = usize::try_from(take_number(&mut rest)?).ok()?;
         rest.get(..length)
+    }
+
+    /// Whether the first output is an [`OutputRef::Steps`].
+    #[inline(always)]
+    pub fn begins_with_steps(self) -> bool {
+        self.bytes.first() == Some(&STEPS)
     }
 
     /// The first so many outputs, or all if there are fewer, and the rest.

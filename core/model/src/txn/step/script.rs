@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Op, Output, Reason, Step, StepError, Timed, UnixMillis, WriteOp};
+use super::{Op, Output, Reason, Step, StepError, Timed, UnixMillis, Use, WriteOp};
 use crate::{
     Blob, Timestamp,
     collections::{List, OrderedKind},
@@ -46,6 +46,11 @@ pub enum ScriptOp {
     Run(Script),
     /// Keeps the time in order on the fields or members that its transaction writes.
     Timed(Timed),
+    /// Lends its key to the script at the anchor. Its output is [steps](Output::Steps): itself, and then those
+    /// that make a copy of the key. It fails with [`Reason::Outdated`] if the key is too large for that.
+    ///
+    /// A session adds one for each key that it expects its script to use, and the coordinator chooses the anchor.
+    Lend(Use),
 }
 
 impl ScriptOp {
@@ -61,6 +66,7 @@ impl ScriptOp {
     pub(super) fn writes(&self) -> bool {
         match self {
             ScriptOp::Declare { may_write } => *may_write,
+            ScriptOp::Lend(usage) => *usage != Use::Read,
             ScriptOp::Run(script) => script.writes == Writes::Allowed,
             ScriptOp::Returned { .. }
             | ScriptOp::Reply(_)
@@ -75,7 +81,7 @@ impl ScriptOp {
         match self {
             ScriptOp::Returned { output, .. } => output.size(),
             ScriptOp::Reply(text) | ScriptOp::Stop(text) => text.len(),
-            ScriptOp::Declare { .. } | ScriptOp::Timed(_) => 0,
+            ScriptOp::Declare { .. } | ScriptOp::Timed(_) | ScriptOp::Lend(_) => 0,
             ScriptOp::Run(script) => {
                 EXPANDED_BYTES + script.arguments.iter().map(|it| it.len()).sum::<usize>()
             }
@@ -118,7 +124,7 @@ impl Step {
     pub fn has_order(&self) -> bool {
         match &self.op {
             Op::Keyspace(_) => false,
-            Op::Script(_) => self.validates(),
+            Op::Script(_) => self.validates() || self.loan().is_some(),
             _ if self.commutes() => false,
             op if self.answered || !op.writes() => true,
             Op::Collection(op) => op.kind() == List::KIND,

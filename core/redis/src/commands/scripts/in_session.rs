@@ -17,7 +17,11 @@ use super::calls::{self, Surroundings, scan_ahead};
 use crate::{
     acl::Rights,
     error::{Error, NO_AGREED_TIME, Result, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN},
-    plan::{Plan, read_phase::ReadPhase, scripts::Purpose},
+    plan::{
+        Plan,
+        read_phase::ReadPhase,
+        scripts::{Purpose, Setting},
+    },
     reply::ReplyFormat,
 };
 
@@ -146,6 +150,11 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
             Err(Error::Raised(String::from_utf8_lossy(&text).into_owned()))
         }
         ScriptEnd::Reply(reply) => {
+            // A leader can neither publish nor list keys.
+            if side_effects.messages.is_empty() && snapshot.key_scans.is_empty() {
+                let Setting { policy, slots, .. } = &scripts.setting;
+                policy.scripts.habits().learn(script, &steps, slots);
+            }
             publications.messages.extend(side_effects.messages);
             let is_txn = scripts.setting.is_txn;
             if shares_commit || steps.iter().any(|step| step.op.writes()) {

@@ -537,6 +537,7 @@ fn memory_for(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> usize {
         Need::String | Need::StringInside => value.fields() == 0,
         Need::AllFields | Need::Rows { .. } => value.fields() > 0,
         Need::Contents => edit::can_copy(value),
+        Need::Loan => super::loan::can_lend(&cache[id].name, value),
         Need::Deletion => part_to_delete(id, in_bulk, cache) != Part::Head,
         // Any one field of a hash that is not large may be nearly all of it.
         Need::Field(_) => return if value.fields() > 0 { value.bytes() } else { 0 },
@@ -561,6 +562,8 @@ pub(super) fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) 
         Need::Field(name) => return Some(Part::Field(FieldKey::of(name.into()))),
         // One that has shrunk from a large size lies among deleted rows, which a whole load would pass.
         Need::Rows { .. } if cache.is_huge(id) || key.fields.is_partial() => return None,
+        Need::Loan if !super::loan::can_lend(&key.name, &key.value) => return None,
+        Need::Loan => return missing_part(Need::Contents, id, in_bulk, cache),
         Need::Contents if key.value.fields() == 0 => Part::LongString,
         Need::Contents if !edit::can_copy(&key.value) => return None,
         Need::Slice { from, count, .. } if cache.is_huge(id) => {

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     collections::Access,
-    step::{Lifetime, MAX_VALUE_BYTES, Op, OpRef, ReadOp, TestRef, WriteOp},
+    step::{Lifetime, MAX_VALUE_BYTES, Op, OpRef, ReadOp, ScriptOp, TestRef, WriteOp},
 };
 
 use crate::{
@@ -31,6 +31,8 @@ pub enum Need<'a> {
     AllFields,
     /// The string or all of the fields, whichever the key has.
     Contents,
+    /// The same, if it is small enough to be lent.
+    Loan,
     /// [Random fields](crate::eval::sample). As in Redis, the step returns this many
     /// different ones at most, or if the count is negative, exactly that many with repeats.
     Draw(i64),
@@ -58,6 +60,7 @@ impl Need<'_> {
             Op::WriteOp { edit, .. } => Need::of_edit(edit),
             Op::Collection(op) => Need::Rows { returns_all: op.access() == Access::ReadAll },
             Op::Watch { .. } | Op::Unchanged { .. } => Need::Nothing,
+            Op::Script(op) if matches!(**op, ScriptOp::Lend(_)) => Need::Loan,
             Op::Keyspace(_) | Op::Script(_) | Op::Reserve(_) => Need::Nothing,
             _ => OpRef::inline(op).and_then(Need::of_basic).expect("all others are basic"),
         }
@@ -92,6 +95,7 @@ impl Need<'_> {
             | Need::StringInside
             | Need::AllFields
             | Need::Deletion
+            | Need::Loan
             | Need::Rows { returns_all: true } => {
                 let is_loaded = key.has(&Part::LongString) && key.fields.is_complete();
                 is_loaded.then(|| memory_for_all(&key.value))

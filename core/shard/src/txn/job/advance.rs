@@ -185,6 +185,10 @@ impl Leader {
         if matches!(job.task, Task::CheckReceipt { .. }) {
             return Ok(Next::End);
         }
+        if job.plan.lends_too_much(ctx.cache) {
+            coverage::reached("a key is too large to lend");
+            return Err(super::scripts::NOT_HERE);
+        }
         // mutant: full_disk_takes_deletes
         if self.disk_is_full && job.may_add_data() {
             return Err(Refusal::DiskFull);

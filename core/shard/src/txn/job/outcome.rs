@@ -34,7 +34,7 @@ impl Leader {
         if matches!(job.task, Task::Prepare(_)) {
             self.history.note_if_unrecordable(job.attempt, &job.plan, &evaluation, context!(self));
         }
-        let Job { from, attempt, task, plan, requests, arrived, .. } = *job;
+        let Job { from, attempt, task, plan, requests, arrived, scripts, .. } = *job;
         let message = match task {
             Task::Prepare(Prepare { txn_meta, participant, far_id, tied }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
@@ -55,7 +55,9 @@ impl Leader {
             Task::Decide(decide) => {
                 let own = Outputs::from(std::mem::take(&mut evaluation.outputs).into_reply());
                 let decide = &view_of(&decide);
-                match self.make_reply(decide, own.view(), clock) {
+                let late = scripts.and_then(|scripts| scripts.late);
+                let reply = self.make_reply(decide, own.view(), clock);
+                match reply.and_then(|reply| self.add_late_writes(reply, late)) {
                     Ok(reply) => {
                         let writes = plan.writes(&mut evaluation, &requests, &mut self.cache);
                         let receipt = plan.receipt.map(ReceiptPlace::Key);

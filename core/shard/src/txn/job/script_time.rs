@@ -8,27 +8,33 @@ use tallyport_model::{
     step::{Op, ScriptOp, Step},
 };
 
-use crate::{eval::plan::Plan, mvcc::cache::Cache};
+use crate::{eval::plan::Plan, ids::BatchId, mvcc::cache::Cache};
 
-/// What the hybrid clock read when a job's scripts were last told the time.
+/// The batch that was open when a job's scripts were last told the time.
 #[derive(Default)]
-pub struct ScriptTime(Option<Timestamp>);
+pub struct ScriptTime(Option<BatchId>);
 
 impl ScriptTime {
-    /// Gives the scripts among these steps the present time, unless the time that they have is later
-    /// than every commit on the plan's keys. Returns whether it has.
+    /// Whether one of the plan's keys may have been written since. Their versions cannot tell, since another
+    /// anchor may have told a later time and yet chosen a timestamp that is below this shard's clock.
+    pub(super) fn is_stale(&self, plan: &Plan, cache: &Cache) -> bool {
+        // mutant: time_follows_late_resolve
+        self.0.is_none_or(|told| plan.keys().any(|key| cache[key].written_in >= told))
+    }
+
+    /// Gives the scripts among these steps the present time, if theirs is stale. Returns whether it has.
     pub(super) fn renew(
         &mut self,
         steps: &mut [Step],
         plan: &Plan,
         cache: &Cache,
+        open: BatchId,
         clock: &Clock,
     ) -> bool {
-        let newest = plan.keys().map(|key| cache[key].version).max().unwrap_or_default();
-        if self.0 >= Some(newest) {
+        if !self.is_stale(plan, cache) {
             return false;
         }
-        self.0 = Some(clock.reading().max(newest));
+        self.0 = Some(open);
         // Zero leaves `TIME` to the session, which alone can order one time on several shards.
         let time = clock.script_time().unwrap_or_default();
         for step in steps {

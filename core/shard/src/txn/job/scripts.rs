@@ -4,15 +4,16 @@
 //! becomes the steps that they made. That plan is loaded, locked, evaluated and logged like any other.
 //! So a script that meets a cold or locked key waits as its steps would, and then runs again.
 //!
-//! The plan checks every output that a script saw, so nothing rests on this trial's being right. A
+//! The plan checks every output that a script saw of this shard's keys. A script at an anchor may also use
+//! the keys that participants have [lent](Loans), and if it needs others the refusal names them. Any other
 //! script that cannot be finished here is refused as outdated, and its session runs it instead.
 
 use tallyport_model::{
-    Clock, HashSet, Slot, coverage,
+    Blob, Clock, HashSet, Slot, coverage,
     protocol::Refusal,
     step::{
-        Evaluator, MAX_SCRIPT_WORK, Op, Reason, SHORT_SCRIPT_WORK, ScriptEnd, ScriptOp, Step,
-        StepError,
+        Evaluator, LateWrites, MAX_LOANS, MAX_SCRIPT_WORK, Op, OutputsRef, Reason,
+        SHORT_SCRIPT_WORK, ScriptEnd, ScriptOp, Step, StepError,
     },
 };
 
@@ -21,7 +22,7 @@ use crate::{
     Leader,
     cost::Cost,
     eval::{
-        plan::{Limits, Plan, Trial},
+        plan::{Limits, Loans, Plan, Trial},
         sample::Draws,
     },
     keyspace::clocks::Arrived,
@@ -29,7 +30,8 @@ use crate::{
     wait::{Halt, Wait},
 };
 
-const NOT_HERE: Refusal = Refusal::Failed(StepError { reason: Reason::Outdated, position: 0 });
+pub(super) const NOT_HERE: Refusal =
+    Refusal::Failed(StepError { reason: Reason::Outdated, position: 0 });
 /// So much of a script's work counts as one unit of the turn's budget. That is far less than a step
 /// takes, so that scripts fill no more than a few milliseconds of a turn.
 const WORK_PER_COST: u64 = 4;
@@ -44,6 +46,8 @@ pub struct Scripts {
     has_run: bool,
     /// Whether they have been found to need more than a short run.
     is_long: bool,
+    /// What the run that made the job's plan has written to lent keys.
+    pub(super) late: Option<Box<LateWrites>>,
 }
 
 impl Scripts {
@@ -56,6 +60,7 @@ impl Scripts {
                     time: ScriptTime::default(),
                     has_run: false,
                     is_long: false,
+                    late: None,
                 })
             },
         )
@@ -65,6 +70,7 @@ impl Scripts {
 /// What running a job's scripts came to.
 struct Expanded {
     steps: Vec<Step>,
+    late: Option<Box<LateWrites>>,
     /// If not, the steps only say what must be loaded.
     is_complete: bool,
     is_out_of_work: bool,
@@ -96,8 +102,11 @@ impl Leader {
         if job.plan.stored_receipt(&self.cache).is_some() {
             return self.load_job(job, clock);
         }
-        scripts.time.renew(&mut scripts.steps, &job.plan, &self.cache, clock);
-        let expanded = self.expand_at_pace(scripts, name, evaluator, clock)?;
+        let batch = self.outbox.open_batch();
+        let is_fresh = scripts.time.renew(&mut scripts.steps, &job.plan, &self.cache, batch, clock);
+        let lent = if let Task::Decide(it) = &job.task { Some(it.outputs.view()) } else { None };
+        let expanded = self.expand_at_pace(scripts, lent, name, evaluator, clock)?;
+        scripts.late = expanded.late;
         if expanded.steps != job.plan.steps {
             job.leave_queues(&mut self.locks);
             let id = job.plan.receipt.map(|id| self.cache[id].name.clone());
@@ -105,7 +114,8 @@ impl Leader {
             std::mem::replace(&mut job.plan, plan).finish(&mut self.cache);
         }
         let scripts = job.scripts.as_mut().expect("it has scripts");
-        if scripts.time.renew(&mut scripts.steps, &job.plan, &self.cache, clock) {
+        // The run may have come to keys that were written after it was told the time.
+        if !is_fresh && scripts.time.is_stale(&job.plan, &self.cache) {
             return self.load_scripts(job, clock);
         }
         let loaded = self.load_job(job, clock);
@@ -120,12 +130,13 @@ impl Leader {
     fn expand_at_pace(
         &mut self,
         scripts: &mut Scripts,
+        lent: Option<OutputsRef>,
         name: BlockedRequest,
         evaluator: Evaluator,
         clock: &Clock,
     ) -> Result<Expanded, Halt> {
         if !scripts.is_long {
-            let expanded = self.expand(&scripts.steps, SHORT_SCRIPT_WORK, evaluator)?;
+            let expanded = self.expand(&scripts.steps, lent, SHORT_SCRIPT_WORK, evaluator)?;
             if expanded.is_put_off {
                 return Err(self.put_off(name, clock));
             }
@@ -138,7 +149,7 @@ impl Leader {
             coverage::reached("a long script waits for its worker to have time");
             return Err(self.put_off(name, clock));
         }
-        let expanded = self.expand(&scripts.steps, MAX_SCRIPT_WORK, evaluator);
+        let expanded = self.expand(&scripts.steps, lent, MAX_SCRIPT_WORK, evaluator);
         let work = expanded.as_ref().map_or(MAX_SCRIPT_WORK, |it| it.work);
         self.tuning.long_scripts.note_run(work, clock.now());
         let expanded = expanded?;
@@ -150,14 +161,18 @@ impl Leader {
         Wait::Turn.into()
     }
 
+    /// `lent` is the participants' outputs, if this is the anchor.
     fn expand(
         &mut self,
         request: &[Step],
+        lent: Option<OutputsRef>,
         most_work: u64,
         evaluator: Evaluator,
     ) -> Result<Expanded, Refusal> {
         let (mut trial, mut work_left) = (Trial::new(), most_work);
         let (range, cache) = (self.owned_range(), &mut self.cache);
+        let mut loans = Loans::of(lent.unwrap_or_default(), trial.cost()).ok_or(NOT_HERE)?;
+        let mut needed: Vec<Blob> = Vec::new();
         let (mut steps, mut is_complete, mut is_out_of_work) = (Vec::new(), true, false);
         let (mut is_elsewhere, mut is_costly, mut is_put_off) = (false, false, false);
         let work_of = |cost: &Cost| cost.units() as u64 * WORK_OF_COST;
@@ -178,12 +193,25 @@ impl Leader {
                 continue;
             };
             let mut try_step = |step: &Step| {
-                // mutant: script_stays_on_its_shard
-                is_elsewhere |= !range.contains(Slot::of(&step.key));
                 is_elsewhere |= matches!(step.op, Op::Keyspace(_));
                 is_elsewhere |= Draws::of_step(&step.op).is_some() && popped.contains(&step.key);
                 is_costly |= work_of(trial.cost()) > most_work;
-                if is_elsewhere || is_costly { None } else { trial.run(step, cache) }
+                if is_elsewhere || is_costly {
+                    return None;
+                }
+                if loans.include(&step.key) {
+                    let output = loans.run(step, trial.cost());
+                    is_elsewhere = output.is_none();
+                    return output;
+                }
+                // mutant: script_stays_on_its_shard
+                if !range.contains(Slot::of(&step.key)) {
+                    // The script goes on past calls whose replies it ignores, and may name more.
+                    needed.extend((!needed.contains(&step.key)).then(|| step.key.clone()));
+                    is_elsewhere = lent.is_none() || needed.len() > MAX_LOANS;
+                    return None;
+                }
+                trial.run(step, cache)
             };
             let work_given = work_left;
             let expansion = evaluator(script, step.position, &mut work_left, &mut try_step);
@@ -195,10 +223,11 @@ impl Leader {
                 is_put_off = work_left == work_given;
                 is_costly |= !is_put_off;
             }
-            if is_elsewhere || is_costly || is_put_off {
+            if is_elsewhere || is_costly || is_put_off || !needed.is_empty() {
                 break;
             }
-            steps.extend(expansion.steps.into_iter().map(|mut step| {
+            let own = expansion.steps.into_iter().filter(|step| !loans.include(&step.key));
+            steps.extend(own.map(|mut step| {
                 if let Op::Unchanged { since } = &mut step.op {
                     let id = cache.find(crate::row_keys::Space::Data, &step.key);
                     *since = cache[id].version;
@@ -224,7 +253,18 @@ impl Leader {
             coverage::reached("a script needs more than its leader has");
             return Err(NOT_HERE);
         }
+        if !needed.is_empty() {
+            coverage::reached("a script needs keys that have not been lent");
+            return Err(Refusal::Needs(needed));
+        }
         is_out_of_work |= is_costly;
-        Ok(Expanded { steps, is_complete, is_out_of_work, is_put_off, work })
+        Ok(Expanded {
+            steps,
+            late: loans.late_writes(),
+            is_complete,
+            is_out_of_work,
+            is_put_off,
+            work,
+        })
     }
 }

@@ -423,7 +423,7 @@ mod tests {
         for count in [1, FEW as u16, FEW as u16 + 1, 100] {
             let relay = Relay { keeper: Slot(0), participants: (0..count).map(Slot).collect() };
             let mut pages = Pages::default();
-            pages.insert(attempt(1, 1), Some(&Record::copy(Slot(0), Timestamp(2), relay)), 0);
+            pages.insert(attempt(1, 1), Some(&Record::copy(Slot(0), Timestamp(2), relay, None)), 0);
             pages.close(Instant(0));
             let position = pages.find(attempt(1, 1), None).unwrap();
             for slot in 0..count {

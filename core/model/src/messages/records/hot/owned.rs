@@ -45,7 +45,9 @@ impl ToShard {
                 outputs: it.outputs.view(),
                 steps: it.steps.view(),
             }),
-            ToShard::Resolve { attempt, anchor, participant, ref commit } => {
+            ToShard::Resolve { attempt, anchor, participant, ref commit }
+                if commit.late.is_none() =>
+            {
                 let receipt = match commit.receipt.as_deref() {
                     Some(&Receipt {
                         fingerprint,
@@ -242,6 +244,7 @@ impl Resolve<'_> {
             at: self.at,
             receipt: self.receipt.map(|it| Box::new(it.to_owned())),
             relay: self.relay.map(|it| Box::new(it.to_owned())),
+            late: None,
         }
     }
 }
