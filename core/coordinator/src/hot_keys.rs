@@ -22,6 +22,8 @@ struct Report {
     at: Instant,
     /// The same time, or that of a later [`HotKeys::renew`].
     renewed: Instant,
+    /// Until when it is taken to have many users at once, and not only many in a second.
+    crowded_until: Instant,
 }
 
 #[derive(Default)]
@@ -43,8 +45,19 @@ impl HotKeys {
         }
         if self.keys.len() < MAX_KEYS || self.keys.contains_key(&key) {
             self.slots.insert(Slot::of(&key));
-            self.keys.insert(key, Report { rate, at: now, renewed: now });
+            let earlier = self.keys.get(&key).map_or(Instant(0), |it| it.crowded_until);
+            let crowded_until = if rate == 0 { now + ttl } else { earlier };
+            self.keys.insert(key, Report { rate, at: now, renewed: now, crowded_until });
         }
+    }
+
+    /// Several requests wait for this key, which matters only if it is hot.
+    pub fn note_crowd(&mut self, key: &[u8], until: Instant) {
+        self.keys.get_mut(key).into_iter().for_each(|report| report.crowded_until = until);
+    }
+
+    pub fn is_crowded(&self, key: &[u8], now: Instant) -> bool {
+        self.keys.get(key).is_some_and(|report| now < report.crowded_until)
     }
 
     /// A transaction with these steps has to wait, so the hot keys that it overwrites stay hot.

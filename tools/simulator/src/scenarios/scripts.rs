@@ -3,6 +3,7 @@
 mod answers;
 mod draws;
 mod endings;
+mod loans;
 mod readers;
 mod rights;
 mod scans;

@@ -15,6 +15,8 @@ use crate::{context::TaskContext, parts::Parts};
 
 /// The keys that a script finds may change with a hot key, and a session can hold that one still.
 const MAX_DISCOVERIES: u8 = 4;
+/// A key for which so many wait is lent too slowly.
+pub const CROWD: u32 = 4;
 
 pub struct Lending {
     /// The request's steps with their [`ScriptOp::Lend`]s, and the place of its script among them.
@@ -69,8 +71,11 @@ impl Lending {
                 || is_lent(&step.key) && self.offers().any(|it| *it.0 == step.key)
         };
         // Runs in sessions would wait for nobody, whereas borrowers take turns.
+        let is_shared = |(key, usage): (&Blob, Use)| {
+            usage == Use::Share && is_lent(key) && hot_keys.is_crowded(key, now)
+        };
         let is_better_shared = || {
-            self.offers().any(|(key, usage)| usage == Use::Share && is_lent(key) && is_hot(key))
+            self.offers().any(is_shared)
                 && !self.offers().any(|(key, usage)| usage == Use::Own && is_hot(key))
         };
         !later.any(is_out_of_turn) && !is_better_shared()

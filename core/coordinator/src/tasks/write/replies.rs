@@ -8,7 +8,7 @@ use tallyport_model::{
     step::{LateWrites, Reason, StepError, Traits},
 };
 
-use super::{Phase, Write, lock_order};
+use super::{Phase, Write, lending, lock_order};
 use crate::{context::TaskContext, progress::Progress, recent_attempts::State};
 
 impl Write {
@@ -206,6 +206,9 @@ impl Write {
         if let ToCoordinator::Waiting { contended, .. } = notice {
             self.meets_only_hot_keys &= contended.is_some();
             self.renew_hot_keys(context, now);
+            if let Some(crowd) = contended.as_ref().filter(|it| it.waiting >= lending::CROWD) {
+                context.hot_keys.note_crowd(&crowd.key, now + context.tuning.hot_key_ttl);
+            }
             let part = &mut self.parts[index];
             part.is_held_back |= part.is_waiting && contended.is_none();
         }

@@ -141,13 +141,12 @@ fn a_lifetime_counts_from_the_time_that_its_script_is_told() {
 }
 
 #[test]
-fn a_leader_tells_the_time_unless_another_shard_has_an_order_to_keep() {
+fn a_leader_tells_the_time_unless_another_shard_has_a_script() {
     let run = &mut cluster(3);
     let [list, fees] = keys_on(run, [0, 1]);
     for (clause, is_ordered) in [
         (String::new(), false),
         (format!("ADD {fees} 1"), false),
-        (format!("GET {fees}"), true),
         (format!(r#"EVAL "return 1" 1 {fees} 0"#), true),
     ] {
         assert_eq!(is_stamped_in_session(run, &list, &clause), is_ordered, "{clause}");
@@ -163,13 +162,61 @@ fn is_stamped_in_session(run: &mut Run, list: &str, clause: &str) -> bool {
     has_read
 }
 
-/// An expected failure: journal/bugs/clocks/timed-script-leaves-its-leader.md says why.
 #[test]
-#[should_panic(expected = "it runs in its session")]
 fn a_timed_script_stays_at_its_leader_beside_a_read_of_another_shard() {
     let run = &mut cluster(3);
     let [list, fees] = keys_on(run, [0, 1]);
     assert!(!is_stamped_in_session(run, &list, &format!("GET {fees}")), "it runs in its session");
+}
+
+/// The hot key's shard is then the anchor, and locks that key only after the script has run.
+#[test]
+fn a_participant_tells_no_time_beside_a_write_of_a_field() {
+    let run = &mut cluster(3);
+    let [list, hash] = keys_on(run, [0, 1]);
+    assert!(!is_stamped_in_session(run, &list, &format!("HSET {hash} holder ann")));
+    for (clause, is_ordered) in
+        [("HADD {} sold 1", false), ("HSET {} holder bob", true), ("HGET {} holder", true)]
+    {
+        (0..200).for_each(|_| _ = say(run, &format!("HSET {hash} holder ann")));
+        let clause = clause.replace("{}", &hash);
+        assert_eq!(is_stamped_in_session(run, &list, &clause), is_ordered, "{clause}");
+    }
+}
+
+#[test]
+fn a_script_that_waits_for_a_lent_key_is_told_a_later_time_than_the_borrower() {
+    let (run, caller) = (&mut cluster(3), &mut Caller::new());
+    let leader = |run: &Run, shard| run.cluster.leaders()[&GroupId(shard)].0;
+    let home = (1..SHARDS).find(|&shard| leader(run, shard) != 0).unwrap();
+    let [one, two, list] = keys_on(run, [home, home, 0]);
+    let calls =
+        "redis.call('INCR', KEYS[1]) redis.call('INCR', KEYS[2]) redis.call('RPUSH', KEYS[3], now)";
+    let borrower = format!(r#"EVAL "{NOW_IN_MICROS} {calls}" 3 {one} {two} {list}"#);
+    caller.say(run, &borrower);
+    run.cluster.network.blocked = vec![(leader(run, home), crate::network::Kind::Decide)];
+    let calls = [(caller, borrower), (&mut Caller::new(), stamp(&format!("1 {list}")))].map(
+        |(caller, command)| {
+            caller.send(&command);
+            // The first request of a new script stores it.
+            let request = loop {
+                match caller.next_request(run).unwrap() {
+                    (_, request) if commits(&request, &list) => break request,
+                    (id, request) => {
+                        let answer = caller.answer(run, request);
+                        caller.session.respond(id, Response::Answer(answer));
+                    }
+                }
+            };
+            let call = run.cluster.request_for(0, 0, request, Vec::new());
+            run.pass(crate::rng::millis(30)).unwrap();
+            call
+        },
+    );
+    run.cluster.network.blocked.clear();
+    calls.into_iter().for_each(|call| _ = run.await_answer(call).unwrap());
+    let times = numbers(&say(run, &format!("LRANGE {list} 0 -1")));
+    assert!(times.len() == 3 && times.is_sorted(), "{times:?}");
 }
 
 #[test]
