@@ -15,6 +15,7 @@
 | [feed-pieces-room](feed-pieces-room.md) | A page of a key's history that kept changing was kept in every version and could hold the room for pieces for ever, so only its latest version is now kept, and it gives way when it changes or is answered. |
 | [feed-slow-link](feed-slow-link.md) | A large record was dropped when it arrived, or was sent several times, and it is now sent once and kept, in pieces if it cannot come within a deadline. |
 | [feed-slow-queue](feed-slow-queue.md) | If a page took over 0.6 seconds to fetch, each of several consumers got its turn too late, so a large page that has missed a deadline is now fetched in pieces that are kept for the next request. |
+| [head-in-pieces](head-in-pieces.md) | A shard that was asked only for its head was asked for a piece of it, and its refusal was taken to mean that history was off. |
 | [history-after-two-splits](history-after-two-splits.md) | A new leader was given too narrow a range of slots, and dropped the questions about its grandchild's keys, and the range now comes from the division in which its shard began. |
 | [history-erased](history-erased.md) | A record's size no longer depends on the cache, and nothing gives up history to make room for a record. |
 | [history-long-names](history-long-names.md) | Pages were bounded by the size of their records, and are now bounded by the length of their lines too. |

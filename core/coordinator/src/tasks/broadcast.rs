@@ -569,7 +569,11 @@ impl Purpose {
             Purpose::Vouch(..) => ControlRequest::History(ShardQuery::Status),
             Purpose::History(task, queries, fetch) => {
                 let query = queries[&shard].clone();
-                match download.request(fetch, shard, queries.len()).filter(|_| task.may_be_large())
+                // mutant: only_scans_go_in_pieces
+                let is_scan = matches!(query, ShardQuery::Scan { .. });
+                match download
+                    .request(fetch, shard, queries.len())
+                    .filter(|_| is_scan && task.may_be_large())
                 {
                     Some(piece) => ControlRequest::HistoryPiece(query, piece),
                     None => ControlRequest::History(query),

@@ -1114,6 +1114,23 @@ fn a_large_record_is_fetched_only_when_it_comes_next_although_its_shard_is_asked
 }
 
 #[test]
+fn a_consumer_whose_merger_lacks_only_a_large_record_gets_that_in_pieces() {
+    let (mut harness, mut cursor) = (with_history(), None);
+    read_on(&mut harness, &mut cursor);
+    assert_eq!(harness.run(&format!("SET b {}", "v".repeat(600_000))), "ok");
+    let after = |cursor| HistoryRequest::Changes(Start::After(cursor), Partition::WHOLE);
+    let HistoryAnswer::Changes(gap) = ask(&mut harness, after(cursor.unwrap())) else {
+        panic!("no page")
+    };
+    assert!(gap.transactions.is_empty());
+    miss_a_page(&mut harness, &after(gap.next));
+    let answer = ask(&mut harness, after(gap.next));
+    let HistoryAnswer::Changes(page) = answer else { panic!("the feed says {answer:?}") };
+    assert_eq!(describe(&page.transactions), ["b"]);
+    end_history(harness);
+}
+
+#[test]
 fn an_ordinary_page_of_a_keys_history_is_read_over_a_slow_link() {
     let mut harness = with_history();
     assert_eq!(harness.run(&format!("SET b1 {}", "v".repeat(200_000))), "ok");
