@@ -106,6 +106,12 @@ impl ClientRoutes {
         }
     }
 
+    /// Whether it need be told who has been [heard from](ClientRoutes::heard_from).
+    #[inline]
+    pub fn has_exits(&self) -> bool {
+        !self.exits.is_empty()
+    }
+
     /// This node's replica of the shard has come to follow this leader, or none.
     pub fn note_local_leader(&mut self, shard: GroupId, leader: Option<NodeId>, now: Instant) {
         if self.followed.get(&shard).is_none_or(|&(old, _)| old != leader) {

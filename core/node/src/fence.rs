@@ -59,6 +59,12 @@ impl Fence {
         }
     }
 
+    /// Whether it turns away nothing that comes from this worker's own history.
+    #[inline]
+    pub fn is_open(&self) -> bool {
+        self.lost.is_empty()
+    }
+
     /// Takes from a frame the messages that must be dropped, and tells their sender why. Says whether
     /// any is left.
     #[inline]

@@ -224,16 +224,7 @@ impl Replica {
     }
 
     /// Gives a completion to the part that asked for it: an inspection, the leader, or else Raft.
-    #[inline]
     pub fn disk_done(&mut self, replica: ReplicaId, done: DiskCompletion, ctx: &mut WorkerContext) {
-        match done {
-            DiskCompletion::Appended { write, .. } => self.raft.on_appended(replica, write),
-            done => self.engine_done(replica, done, ctx),
-        }
-    }
-
-    #[inline(never)]
-    fn engine_done(&mut self, replica: ReplicaId, done: DiskCompletion, ctx: &mut WorkerContext) {
         let _activity = self.enter();
         match done {
             done if replica == self.id() && self.is_for_inspector(&done) => {

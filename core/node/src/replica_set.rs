@@ -140,8 +140,13 @@ impl ReplicaSet {
             && *fetched & 1 << (place % 64) == 0
         {
             *fetched |= 1 << (place % 64);
-            self.running.get(&group).into_iter().for_each(|slot| prefetch(&**slot));
+            self.fetch(group);
         }
+    }
+
+    #[inline(never)]
+    fn fetch(&self, group: GroupId) {
+        self.running.get(&group).into_iter().for_each(|slot| prefetch(&**slot));
     }
 
     /// The only way to change a replica, so that the turn visits it afterwards.

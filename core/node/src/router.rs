@@ -95,6 +95,15 @@ impl Router {
         endpoint.worker(self.workers) == self.index
     }
 
+    /// Whether a frame's sender goes by the same terms as this worker, and all nodes have as many workers.
+    #[inline(always)]
+    pub fn is_alike(&self, sender: WorkerId, stamp: &Stamp) -> bool {
+        let &Stamp { users_edition, history, shards, .. } = stamp;
+        self.terms == Terms { users_edition, history, shards }
+            && sender.of == self.workers
+            && self.post.are_all_alike()
+    }
+
     #[inline]
     pub fn terms(&self) -> Terms {
         self.terms
@@ -114,7 +123,7 @@ impl Router {
     }
 
     /// Sends the view of a flat message.
-    #[inline]
+    #[inline(always)]
     pub fn send_flat(&mut self, from: Endpoint, to: Address, view: &impl Encode) {
         self.post.push(from, to, view, Handling::empty());
         self.seal_closed();
@@ -123,7 +132,7 @@ impl Router {
     /// Sends a message that is a record already.
     #[inline(always)]
     pub fn send_record(&mut self, from: Endpoint, to: Address, record: &Record) {
-        self.post.push(from, to, record, record.handling);
+        self.post.push(from, to, record, record.handling());
         self.seal_closed();
     }
 
@@ -164,6 +173,7 @@ impl Router {
         }
     }
 
+    #[inline(never)]
     fn seal(&mut self) {
         let stamp = self.stamp();
         for open in self.post.closed.drain(..) {
@@ -214,9 +224,9 @@ impl Router {
 
     fn send_to_worker(&mut self, worker: u16, kind: WorkerMessageKind) {
         if worker == self.index {
-            self.local_notes.push_back(WorkerMessage(kind));
+            self.local_notes.push_back(WorkerMessage(Box::new(kind)));
         } else {
-            self.emit(Effect::WorkerMessage(worker, WorkerMessage(kind)));
+            self.emit(Effect::WorkerMessage(worker, WorkerMessage(Box::new(kind))));
         }
     }
 
@@ -260,10 +270,13 @@ impl Router {
     /// Seals the frames for other workers, which come last.
     pub fn effects(&mut self) -> Drain<'_, Effect> {
         if self.post.has_others() {
-            let (stamp, sent) = (self.stamp(), &mut self.counters.sent);
-            let frames = self.post.take_others().map(|open| open.seal(&stamp));
-            let counted = frames.inspect(|frame| *sent += frame.record_count() as u64);
-            self.effects.extend(counted.map(Effect::Send));
+            let (stamp, frames, mut sent) = (self.stamp(), self.post.take_others(), 0u64);
+            self.effects.extend(frames.map(|open| {
+                let frame = open.seal(&stamp);
+                sent = sent.wrapping_add(frame.record_count() as u64);
+                Effect::Send(frame)
+            }));
+            self.counters.sent += sent;
         }
         self.effects.drain(..)
     }

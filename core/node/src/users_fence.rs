@@ -73,7 +73,7 @@ impl UsersFence {
             let is_dropped = record.message().is_ok_and(|message| match is_ahead {
                 // This worker's subscribers may have lost their rights without its having heard.
                 true => ops_of_round(&message).is_some(),
-                false => needs_rights(record.from, &message),
+                false => needs_rights(record.from(), &message),
             });
             router.counters.dropped += u64::from(is_dropped);
             !is_dropped

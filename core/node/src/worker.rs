@@ -8,7 +8,7 @@ mod waves;
 use std::time::Duration;
 
 use tallyport_model::{
-    Endpoint, Instant, NodeId, SlotMap, Timestamp,
+    Endpoint, GroupId, Instant, NodeId, ReplicaId, SlotMap, Timestamp,
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskCompletion, DiskEvent, Recovered},
@@ -62,8 +62,6 @@ pub struct Worker {
     backlog: Backlog,
     /// The frames that have yet to be delivered.
     arrived: Vec<Frame>,
-    /// It is lent to each delivery.
-    waves: Option<Box<waves::Waves>>,
     /// See [`Config::memory`].
     memory: usize,
     /// How much the leaders' caches may hold at present.
@@ -104,7 +102,6 @@ impl Worker {
             pressure_meter: PressureMeter::new(tuning.delay_target),
             backlog: Backlog::default(),
             arrived: Vec::new(),
-            waves: None,
             ctx: WorkerContext {
                 router,
                 coordinator_host,
@@ -143,6 +140,11 @@ impl Worker {
             Input::Request(ticket, request) => {
                 ctx.coordinator_host.submit(ticket, request, &mut ctx.router);
             }
+            Input::Disk(DiskEvent::Replica {
+                group,
+                replica,
+                done: DiskCompletion::Appended { write, sync_seq },
+            }) => self.note_appended((group, replica), write, sync_seq),
             Input::Disk(event) => self.handle_disk_event(event),
             input => self.dispatch(input),
         }
@@ -396,16 +398,13 @@ impl Worker {
                     supervisor.agent().set_disk_usage(usage);
                 }
             }
-            Input::WorkerMessage(WorkerMessage(WorkerMessageKind::SupervisorCommand(command))) => {
-                self.handle_command(command)
-            }
-            Input::WorkerMessage(WorkerMessage(WorkerMessageKind::WorkerReport {
-                worker,
-                report,
-            })) => {
-                let (supervisor, router) = ctx.supervisor();
-                supervisor.receive_report(worker, report, router);
-            }
+            Input::WorkerMessage(WorkerMessage(kind)) => match *kind {
+                WorkerMessageKind::SupervisorCommand(command) => self.handle_command(command),
+                WorkerMessageKind::WorkerReport { worker, report } => {
+                    let (supervisor, router) = ctx.supervisor();
+                    supervisor.receive_report(worker, report, router);
+                }
+            },
             Input::ConsoleMetrics(console_metrics) => {
                 ctx.agent().set_console_metrics(console_metrics)
             }
@@ -450,14 +449,21 @@ impl Worker {
         }
     }
 
+    #[inline(never)]
+    fn note_appended(&mut self, (group, id): (GroupId, ReplicaId), write: u64, sync_seq: u64) {
+        self.ctx.metrics_sampler.note_appended(group, write, self.ctx.router.now());
+        self.status_reporter.synced(sync_seq);
+        if let Some(replica) = self.replica_set.touch(group) {
+            replica.raft.on_appended(id, write);
+        }
+    }
+
+    #[inline(never)]
     fn handle_disk_event(&mut self, event: DiskEvent) {
         let ctx = &mut self.ctx;
         match event {
             DiskEvent::Replica { group, replica: id, done } => {
-                if let DiskCompletion::Appended { sync_seq, write } = done {
-                    ctx.metrics_sampler.note_appended(group, write, ctx.router.now());
-                    self.status_reporter.synced(sync_seq);
-                } else if let DiskCompletion::Loaded { load, .. } = done {
+                if let DiskCompletion::Loaded { load, .. } = done {
                     ctx.read_watch.note_answered((group, id, load));
                 }
                 if let Some(replica) = self.replica_set.touch(group) {

@@ -14,7 +14,7 @@ use tallyport_placement::{PlacementView, RunStatus};
 
 /// A message between two workers of one node. The driver only carries it.
 #[derive(Debug, Clone)]
-pub struct WorkerMessage(pub(crate) WorkerMessageKind);
+pub struct WorkerMessage(pub(crate) Box<WorkerMessageKind>);
 
 #[derive(Debug, Clone)]
 pub(crate) enum WorkerMessageKind {

@@ -71,7 +71,7 @@ impl Mail {
     fn thin_out(&mut self, unread: usize) -> bool {
         self.frame().is_none_or(|frame| {
             unread < FULL_MAILBOX
-                && frame.retain(|record| record.handling.contains(Handling::NEEDED))
+                && frame.retain(|record| record.handling().contains(Handling::NEEDED))
         })
     }
 }

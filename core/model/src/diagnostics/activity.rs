@@ -6,9 +6,9 @@
 //!
 //! A stuck thread cannot speak for itself, so the record is made of atomics that another can read.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+use std::{
+    cell::Cell,
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use crate::{GroupId, protocol::Attempt};
@@ -68,7 +68,11 @@ pub struct RequestName<'a> {
 
 /// Ends an activity when it is dropped.
 #[must_use = "the activity ends when this is dropped"]
-pub struct Scope(());
+pub struct Scope {
+    activities: &'static Activities,
+    /// How many it is nested in.
+    depth: usize,
+}
 
 /// Enters the work of a replica whose log is committed up to `log_index`.
 #[inline]
@@ -97,12 +101,21 @@ pub fn enter_request(action: Action, name: RequestName) -> Scope {
 }
 
 /// The calling thread's activities, for it or any other thread to describe later.
-pub fn of_this_thread() -> Arc<Activities> {
-    CURRENT.with(Arc::clone)
+#[inline(always)]
+pub fn of_this_thread() -> &'static Activities {
+    CURRENT.get().unwrap_or_else(first_of_this_thread)
+}
+
+/// A server's threads last as long as it does, so their records are never freed.
+#[cold]
+fn first_of_this_thread() -> &'static Activities {
+    let activities = Box::leak(Box::default());
+    CURRENT.set(Some(activities));
+    activities
 }
 
 thread_local! {
-    static CURRENT: Arc<Activities> = Arc::default();
+    static CURRENT: Cell<Option<&'static Activities>> = const { Cell::new(None) };
 }
 
 /// One thread's activities, outermost first. Only that thread writes them.
@@ -127,20 +140,19 @@ fn enter(kind: u64, numbers: [u64; 4], text: &[u8]) -> Scope {
 
 #[inline(always)]
 fn enter_with(write: impl FnOnce(&Frame)) -> Scope {
-    CURRENT.with(|current| {
-        let depth = current.depth.load(Relaxed);
-        if let Some(frame) = current.frames.get(depth) {
-            write(frame);
-        }
-        current.depth.store(depth + 1, Relaxed);
-    });
-    Scope(())
+    let activities = of_this_thread();
+    let depth = activities.depth.load(Relaxed);
+    if let Some(frame) = activities.frames.get(depth) {
+        write(frame);
+    }
+    activities.depth.store(depth.wrapping_add(1), Relaxed);
+    Scope { activities, depth }
 }
 
 impl Drop for Scope {
-    #[inline]
+    #[inline(always)]
     fn drop(&mut self) {
-        CURRENT.with(|current| current.depth.store(current.depth.load(Relaxed) - 1, Relaxed));
+        self.activities.depth.store(self.depth, Relaxed);
     }
 }
 

@@ -98,8 +98,8 @@ impl Frame {
     pub fn envelopes(&self) -> impl Iterator<Item = Envelope> {
         let (route, stamp) = (self.route(), self.stamp());
         self.records().filter_map(move |record| {
-            let from = Address { node: route.from.node, endpoint: record.from };
-            let to = Address { node: route.to.node, endpoint: record.to };
+            let from = Address { node: route.from.node, endpoint: record.from() };
+            let to = Address { node: route.to.node, endpoint: record.to() };
             Some(Envelope { from, to, stamp, message: record.message().ok()? })
         })
     }

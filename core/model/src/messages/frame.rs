@@ -41,8 +41,10 @@ mod at {
 /// The size of a frame that has no records.
 pub const HEAD_BYTES: usize = at::END;
 
-/// Most frames of a large cluster are no longer than this.
-const FIRST_BYTES: usize = 256;
+type Head = [u8; HEAD_BYTES];
+
+/// Most frames of a large cluster take no more lines of the processor's cache than this.
+const FIRST_LINES: usize = 3;
 
 /// One of a node's workers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -89,6 +91,7 @@ pub struct Frame(Vec<u8>);
 
 impl Frame {
     /// Takes one frame from the front of `bytes`, and copies it into a buffer from `pool`.
+    #[inline]
     pub fn take(bytes: &mut &[u8], pool: &mut FramePool) -> Result<Frame, Malformed> {
         let length = bytes.first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
         let mut buffer = pool.take();
@@ -97,10 +100,11 @@ impl Frame {
     }
 
     /// The frame that fills `bytes` exactly.
+    #[inline]
     pub fn from_bytes(bytes: Vec<u8>) -> Result<Frame, Malformed> {
         let frame = Frame(bytes);
         let is_sound = frame.0.len() >= HEAD_BYTES
-            && u32::from_le_bytes(frame.field(at::LENGTH)) as usize == frame.0.len()
+            && u32::from_le_bytes(field(frame.head(), at::LENGTH)) as usize == frame.0.len()
             && Timestamp::checked(frame.word(at::CLOCK)).is_some();
         if is_sound { Ok(frame) } else { Err(Malformed::new("a frame's head makes no sense")) }
     }
@@ -122,17 +126,10 @@ impl Frame {
         self.0.len()
     }
 
-    /// The record that was found when so many [bytes were left](Records::bytes_left).
-    #[inline(always)]
-    pub fn record_at(&self, left: usize) -> Record<'_> {
-        let Records(all) = self.records();
-        Records(&all[all.len() - left..]).next().expect("a record was found there")
-    }
-
     /// Starts to fetch its first bytes, which another processor may have written.
     #[inline]
     pub fn prefetch(&self) {
-        crate::prefetch(&self.0[..self.0.len().min(FIRST_BYTES)]);
+        crate::types::prefetch::prefetch_lines::<FIRST_LINES>(self.0.as_ptr());
     }
 
     /// The memory that it holds.
@@ -143,15 +140,7 @@ impl Frame {
     /// Who sent it, and to whom.
     #[inline]
     pub fn route(&self) -> Route {
-        let worker = |node, at| WorkerId {
-            node: NodeId(self.word(node)),
-            index: self.short(at),
-            of: self.short(at + 2),
-        };
-        Route {
-            from: worker(at::FROM_NODE, at::FROM_WORKER),
-            to: worker(at::TO_NODE, at::TO_WORKER),
-        }
+        route_in(self.head())
     }
 
     /// All that any of its records asks of the transport.
@@ -182,12 +171,7 @@ impl Frame {
     /// Replaces what its sender has said of itself.
     #[inline]
     pub fn set_stamp(&mut self, stamp: &Stamp) {
-        self.set(at::CLOCK, stamp.clock.0.to_le_bytes());
-        self.set(at::WALL, stamp.wall.to_le_bytes());
-        self.set(at::PRESSURE, stamp.pressure.0.to_le_bytes());
-        self.set(at::USERS_EDITION, stamp.users_edition.to_le_bytes());
-        self.set(at::HISTORY, stamp.history.0.to_le_bytes());
-        self.set(at::SHARDS, stamp.shards.to_le_bytes());
+        put_stamp(head_of(&mut self.0), stamp);
     }
 
     /// Its records, in the order in which they were sent. They end early at one that is cut short.
@@ -207,8 +191,12 @@ impl Frame {
             return give(to.index % workers, self);
         }
         for index in 0..workers {
-            if let Some(mut part) = self.select(|record| record.to.worker(workers) == index) {
-                part.set_worker(at::TO_WORKER, WorkerId { node, index, of: workers });
+            if let Some(mut part) = self.select(|record| record.to().worker(workers) == index) {
+                put_worker(
+                    head_of(&mut part.0),
+                    at::TO_WORKER,
+                    WorkerId { node, index, of: workers },
+                );
                 give(index, part);
             }
         }
@@ -231,46 +219,65 @@ impl Frame {
     #[cold]
     pub fn with_records<'a>(&self, records: impl IntoIterator<Item = Record<'a>>) -> Frame {
         let mut open = OpenFrame::new(self.route(), Vec::new());
-        records.into_iter().for_each(|record| open.push(record.from, record.to, &record));
+        records.into_iter().for_each(|record| open.push(record.from(), record.to(), &record));
         open.seal(&self.stamp())
     }
 
-    #[inline]
-    fn head(&self) -> &[u8; HEAD_BYTES] {
+    #[inline(always)]
+    fn head(&self) -> &Head {
         self.0.first_chunk().expect("a frame has a head")
     }
 
-    #[inline]
-    fn field<const N: usize>(&self, at: usize) -> [u8; N] {
-        *self.head()[at..].first_chunk().expect("a field is in the head")
-    }
-
-    #[inline]
+    #[inline(always)]
     fn word(&self, at: usize) -> u64 {
-        u64::from_le_bytes(self.field(at))
+        u64::from_le_bytes(field(self.head(), at))
     }
 
-    #[inline]
+    #[inline(always)]
     fn short(&self, at: usize) -> u16 {
-        u16::from_le_bytes(self.field(at))
+        u16::from_le_bytes(field(self.head(), at))
     }
+}
 
-    #[inline]
-    fn set<const N: usize>(&mut self, at: usize, field: [u8; N]) {
-        self.0[..HEAD_BYTES][at..at + N].copy_from_slice(&field);
-    }
+#[inline(always)]
+fn head_of(frame: &mut [u8]) -> &mut Head {
+    frame.first_chunk_mut().expect("a frame has a head")
+}
 
-    #[inline]
-    fn set_worker(&mut self, at: usize, worker: WorkerId) {
-        self.set(at, worker.index.to_le_bytes());
-        self.set(at + 2, worker.of.to_le_bytes());
-    }
+#[inline(always)]
+fn field<const N: usize>(head: &Head, at: usize) -> [u8; N] {
+    *head[at..].first_chunk().expect("a field is in the head")
+}
 
-    #[inline]
-    fn set_length(&mut self) {
-        let length = u32::try_from(self.0.len()).expect("no message comes near 4 GiB");
-        self.set(at::LENGTH, length.to_le_bytes());
-    }
+#[inline(always)]
+fn put<const N: usize>(head: &mut Head, at: usize, field: [u8; N]) {
+    head[at..at + N].copy_from_slice(&field);
+}
+
+#[inline(always)]
+fn route_in(head: &Head) -> Route {
+    let worker = |node, at| WorkerId {
+        node: NodeId(u64::from_le_bytes(field(head, node))),
+        index: u16::from_le_bytes(field(head, at)),
+        of: u16::from_le_bytes(field(head, at + 2)),
+    };
+    Route { from: worker(at::FROM_NODE, at::FROM_WORKER), to: worker(at::TO_NODE, at::TO_WORKER) }
+}
+
+#[inline(always)]
+fn put_worker(head: &mut Head, at: usize, worker: WorkerId) {
+    put(head, at, worker.index.to_le_bytes());
+    put(head, at + 2, worker.of.to_le_bytes());
+}
+
+#[inline(always)]
+fn put_stamp(head: &mut Head, stamp: &Stamp) {
+    put(head, at::SHARDS, stamp.shards.to_le_bytes());
+    put(head, at::PRESSURE, stamp.pressure.0.to_le_bytes());
+    put(head, at::CLOCK, stamp.clock.0.to_le_bytes());
+    put(head, at::WALL, stamp.wall.to_le_bytes());
+    put(head, at::USERS_EDITION, stamp.users_edition.to_le_bytes());
+    put(head, at::HISTORY, stamp.history.0.to_le_bytes());
 }
 
 impl fmt::Debug for Frame {
@@ -281,7 +288,7 @@ impl fmt::Debug for Frame {
 
 /// A frame that is still taking records.
 pub struct OpenFrame {
-    route: Route,
+    /// The head has only the route so far.
     bytes: Vec<u8>,
     records: u16,
     handling: Handling,
@@ -289,17 +296,22 @@ pub struct OpenFrame {
 
 impl OpenFrame {
     /// An empty one, in a buffer whose contents are discarded.
-    #[inline]
-    pub fn new(route: Route, mut bytes: Vec<u8>) -> OpenFrame {
+    #[inline(always)]
+    pub fn new(Route { from, to }: Route, mut bytes: Vec<u8>) -> OpenFrame {
         bytes.clear();
         bytes.extend_from_slice(&[0; HEAD_BYTES]);
-        OpenFrame { route, bytes, records: 0, handling: Handling::empty() }
+        let head = head_of(&mut bytes);
+        put(head, at::FROM_NODE, from.node.0.to_le_bytes());
+        put(head, at::TO_NODE, to.node.0.to_le_bytes());
+        put_worker(head, at::FROM_WORKER, from);
+        put_worker(head, at::TO_WORKER, to);
+        OpenFrame { bytes, records: 0, handling: Handling::empty() }
     }
 
     /// Who sends it, and to whom.
     #[inline]
     pub fn route(&self) -> Route {
-        self.route
+        route_in(self.bytes.first_chunk().expect("a frame has a head"))
     }
 
     /// All that any of its records asks of the transport.
@@ -356,18 +368,16 @@ impl OpenFrame {
     }
 
     /// Closes it.
-    #[inline]
+    #[inline(always)]
     pub fn seal(self, stamp: &Stamp) -> Frame {
-        let (Route { from, to }, mut frame) = (self.route, Frame(self.bytes));
-        frame.set_length();
-        frame.set(at::HANDLING, self.handling.bits().to_le_bytes());
-        frame.set(at::RECORDS, self.records.to_le_bytes());
-        frame.set(at::FROM_NODE, from.node.0.to_le_bytes());
-        frame.set(at::TO_NODE, to.node.0.to_le_bytes());
-        frame.set_worker(at::FROM_WORKER, from);
-        frame.set_worker(at::TO_WORKER, to);
-        frame.set_stamp(stamp);
-        frame
+        let OpenFrame { mut bytes, records, handling } = self;
+        let length = u32::try_from(bytes.len()).expect("no message comes near 4 GiB");
+        let head = head_of(&mut bytes);
+        put(head, at::LENGTH, length.to_le_bytes());
+        put(head, at::HANDLING, handling.bits().to_le_bytes());
+        put(head, at::RECORDS, records.to_le_bytes());
+        put_stamp(head, stamp);
+        Frame(bytes)
     }
 }
 
@@ -378,19 +388,21 @@ pub struct FramePool(Vec<Vec<u8>>);
 impl FramePool {
     /// A pool holds at most this many buffers, of up to this size.
     const LIMITS: (usize, usize) = (128, 32 << 10);
-    const NEW_BUFFER_BYTES: usize = 512;
+    const NEW_BUFFER_BYTES: usize = 1 << 10;
 
     /// An empty buffer. The one that was used last is the likeliest to be in the processor's cache.
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self) -> Vec<u8> {
-        let buffer =
-            self.0.pop().unwrap_or_else(|| Vec::with_capacity(FramePool::NEW_BUFFER_BYTES));
-        let next = self
-            .0
-            .last_mut()
-            .and_then(|it| it.spare_capacity_mut().first_chunk::<{ FIRST_BYTES / 2 }>());
-        next.into_iter().for_each(crate::prefetch);
+        let Some(buffer) = self.0.pop() else { return FramePool::new_buffer() };
+        if let Some(next) = self.0.last() {
+            crate::types::prefetch::prefetch_lines::<2>(next.as_ptr());
+        }
         buffer
+    }
+
+    #[cold]
+    fn new_buffer() -> Vec<u8> {
+        Vec::with_capacity(FramePool::NEW_BUFFER_BYTES)
     }
 
     /// Moves buffers from the fuller pool to the other, until they have about as many.
@@ -456,7 +468,7 @@ mod tests {
         let dealt = |node, workers| {
             let mut dealt = Vec::new();
             pings(&[0, 2, 4, 6], &Stamp::default()).deal(NodeId(node), workers, |worker, frame| {
-                let shards = frame.records().map(|record| record.to.worker(u16::MAX));
+                let shards = frame.records().map(|record| record.to().worker(u16::MAX));
                 dealt.push((worker, Vec::from_iter(shards)));
             });
             dealt

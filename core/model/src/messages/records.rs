@@ -24,7 +24,7 @@ pub use self::{
     raft::{BodyRef, KnownRef, RaftRef},
 };
 use crate::{
-    Endpoint, Message,
+    Endpoint, GroupId, Message,
     codec::{self, Malformed},
     protocol::{ToCoordinator, ToShard},
     transport::Handling,
@@ -138,17 +138,46 @@ impl Encode for Message {
 /// One message, unopened.
 #[derive(Debug, Clone, Copy)]
 pub struct Record<'a> {
-    /// The part of the frame's sender to which any reply goes.
-    pub from: Endpoint,
-    /// The part of the frame's receiver that it is for.
-    pub to: Endpoint,
-    /// What it asks of the transport.
-    pub handling: Handling,
-    kind: u8,
+    head: &'a [u8; HEAD_BYTES],
     body: &'a [u8],
 }
 
 impl<'a> Record<'a> {
+    #[inline(always)]
+    fn short(&self, at: usize) -> u16 {
+        u16::from_le_bytes([self.head[at], self.head[at + 1]])
+    }
+
+    /// The part of the frame's sender to which any reply goes.
+    #[inline(always)]
+    pub fn from(&self) -> Endpoint {
+        Endpoint::from_bits(self.short(4))
+    }
+
+    /// The part of the frame's receiver that it is for.
+    #[inline(always)]
+    pub fn to(&self) -> Endpoint {
+        Endpoint::from_bits(self.short(6))
+    }
+
+    /// The group that it is for. If it is for anything else, no group has this number.
+    #[inline(always)]
+    pub fn group(&self) -> GroupId {
+        GroupId(self.short(6))
+    }
+
+    /// Whether it is from the same part of its sender as it is for.
+    #[inline(always)]
+    pub fn is_between_peers(&self) -> bool {
+        self.short(4) == self.short(6)
+    }
+
+    /// What it asks of the transport.
+    #[inline(always)]
+    pub fn handling(&self) -> Handling {
+        Handling::from_bits_retain(self.short(8))
+    }
+
     /// Its length in bytes.
     #[inline]
     pub fn size(&self) -> usize {
@@ -163,25 +192,25 @@ impl<'a> Record<'a> {
     /// Whether it is a [`ToShard`].
     #[inline]
     pub fn is_for_shard(&self) -> bool {
-        self.kind < kind::TO_COORDINATOR
+        self.kind() < kind::TO_COORDINATOR
     }
 
     /// Whether it is a [`ToCoordinator`].
     #[inline]
     pub fn is_for_coordinator(&self) -> bool {
-        (kind::TO_COORDINATOR..kind::OTHER).contains(&self.kind)
+        (kind::TO_COORDINATOR..kind::OTHER).contains(&self.kind())
     }
 
     /// The number that says how its body is read. Each view has one, such as [`Prepare::KIND`].
     #[inline]
     pub fn kind(&self) -> u8 {
-        self.kind
+        self.head[10]
     }
 
     /// Its view, if it is a flat message of Raft's and is sound.
     #[inline(always)]
     pub fn to_raft(&self) -> Option<RaftRef<'a>> {
-        RaftRef::read(self.kind, self.body)
+        RaftRef::read(self.kind(), self.body)
     }
 
     /// Its view, if it is a flat message for a shard and is sound.
@@ -203,18 +232,18 @@ impl<'a> Record<'a> {
     /// Does what [`Record::to_shard`] does, but builds the view where it is to stay, since it is large.
     #[inline]
     pub fn open_for_shard(&self, view: &mut Option<ToShardRef<'a>>) {
-        ToShardRef::read_into(self.kind, self.body, view);
+        ToShardRef::read_into(self.kind(), self.body, view);
     }
 
     /// The same for [`Record::to_coordinator`].
     #[inline]
     pub fn open_for_coordinator(&self, view: &mut Option<ToCoordinatorRef<'a>>) {
-        ToCoordinatorRef::read_into(self.kind, self.body, view);
+        ToCoordinatorRef::read_into(self.kind(), self.body, view);
     }
 
     /// Decodes it. A message that has a view is refused as postcard, so that it has only one path.
     pub fn message(&self) -> Result<Message, Malformed> {
-        let message = match self.kind {
+        let message = match self.kind() {
             kind::TO_SHARD => Some(codec::decode::<ToShard>(self.body)?)
                 .filter(|it| it.with_view(|_| ()).is_none())
                 .map(Message::Shard),
@@ -236,7 +265,7 @@ impl<'a> Record<'a> {
 impl Encode for Record<'_> {
     #[inline(always)]
     fn write(&self, from: Endpoint, to: Endpoint, out: &mut Vec<u8>) -> Handling {
-        write_flat([from, to], (self.kind, self.handling), self.body.len(), out, |room| {
+        write_flat([from, to], (self.kind(), self.handling()), self.body.len(), out, |room| {
             room.put(self.body)
         })
     }
@@ -261,12 +290,9 @@ impl<'a> Iterator for Records<'a> {
     fn next(&mut self) -> Option<Record<'a>> {
         let (head, rest) = self.0.split_first_chunk::<HEAD_BYTES>()?;
         let length = u32::from_le_bytes([head[0], head[1], head[2], head[3]]);
-        let short = |at: usize| u16::from_le_bytes([head[at], head[at + 1]]);
         let body;
         (body, self.0) = rest.split_at_checked(length as usize)?;
-        let (from, to) = (Endpoint::from_bits(short(4)), Endpoint::from_bits(short(6)));
-        let handling = Handling::from_bits_retain(short(8));
-        Some(Record { from, to, handling, kind: head[10], body })
+        Some(Record { head, body })
     }
 }
 

@@ -64,7 +64,7 @@ impl QueueLimits {
         match frame.record_count() {
             _ if !self.admits(frame.handling(), backlog) => None,
             1 => Some(frame),
-            _ => frame.select(|record| self.admits(record.handling, backlog)),
+            _ => frame.select(|record| self.admits(record.handling(), backlog)),
         }
     }
 }
@@ -131,8 +131,8 @@ impl Record<'_> {
     /// The group whose log this record appends to, if any. One group's appends must not overtake
     /// each other: the follower would reject the later one, and the leader would send both again.
     pub fn append_stream(&self) -> Option<GroupId> {
-        let Endpoint::Group(group) = self.to else { return None };
-        self.handling.contains(Handling::APPEND).then_some(group)
+        let Endpoint::Group(group) = self.to() else { return None };
+        self.handling().contains(Handling::APPEND).then_some(group)
     }
 }
 
@@ -150,10 +150,10 @@ impl Frame {
         let nodes = (self.route().from.node, self.route().to.node);
         self.records().fold(0, |hash, record| {
             // Two answers to one query of history differ in how far their shard had come, and either will do.
-            let is_page = record.handling.contains(Handling::HISTORY_PAGE);
+            let is_page = record.handling().contains(Handling::HISTORY_PAGE);
             let body =
                 record.body().get(..QUERY_BYTES).filter(|_| is_page).unwrap_or(record.body());
-            let addresses = crate::codec::encode(&(hash, nodes, record.from, record.to));
+            let addresses = crate::codec::encode(&(hash, nodes, record.from(), record.to()));
             xxh3_64_with_seed(body, xxh3_64(&addresses))
         })
     }

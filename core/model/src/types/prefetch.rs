@@ -18,6 +18,12 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_line(start.wrapping_add(bytes.saturating_sub(1)));
 }
 
+/// The same for so many lines from `start`, which need not all belong to anything.
+#[inline(always)]
+pub(crate) fn prefetch_lines<const LINES: usize>(start: *const u8) {
+    (0..LINES).for_each(|line| prefetch_line(start.wrapping_add(line * CACHE_LINE)));
+}
+
 #[inline(always)]
 #[allow(unsafe_code, unused_variables, reason = "stable Rust has no portable prefetch")]
 fn prefetch_line(address: *const u8) {

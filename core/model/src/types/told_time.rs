@@ -80,6 +80,12 @@ impl SentTimes {
         }
     }
 
+    /// Whether the bits have only the sender's own clock. Of two such, the greater is the later.
+    #[inline]
+    pub fn has_only_own(bits: u64) -> bool {
+        bits >> FORM_SHIFT == 0
+    }
+
     /// What those bits say.
     pub fn unpack(bits: u64) -> SentTimes {
         let rest = bits % (1 << FORM_SHIFT);

@@ -72,7 +72,7 @@ fn release_after_damage(cut_at: Option<u64>, is_diverged: bool) -> (bool, bool) 
         let replica_assignments = (first == 1).then_some(own).into_iter().collect();
         let view = Arc::new(PlacementView { map, replica_assignments });
         let command = WorkerMessageKind::SupervisorCommand(SupervisorCommand::Adopt(view));
-        Input::WorkerMessage(WorkerMessage(command))
+        Input::WorkerMessage(WorkerMessage(Box::new(command)))
     };
     let cut = cut_at.map(|index| Cut { term: 1 << 20, last: Position { term: 1, index } });
     let damage = DiskEvent::Damaged { group: Some(GROUP), detail: "a bad checksum".into() };

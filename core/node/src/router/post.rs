@@ -3,6 +3,8 @@
 //! Control messages have frames of their own, since they overtake the others. A frame is closed early
 //! when it is full, and a message that must travel alone closes the one that came before it.
 
+use std::vec::Drain;
+
 use tallyport_model::{
     Address, Endpoint, HashMap, NodeId,
     frame::{FramePool, OpenFrame, Route, WorkerId},
@@ -32,6 +34,8 @@ pub(super) struct Post {
     keys: Vec<Key>,
     /// A hash table of the others' places, in which zero is free. It takes only eight lines of the cache.
     places: [u8; 1 << SLOT_BITS],
+    /// Whether one of the others has been closed early, and so may have no record.
+    may_have_empty: bool,
     /// The frames that take no more records, oldest first.
     pub closed: Vec<OpenFrame>,
     pub pool: FramePool,
@@ -39,9 +43,18 @@ pub(super) struct Post {
 
 impl Post {
     pub fn new(here: WorkerId) -> Post {
-        let (unlike, closed, pool) = Default::default();
+        let (unlike, may_have_empty, closed, pool) = Default::default();
         let open = vec![OpenFrame::new(Route { from: here, to: here }, Vec::new())];
-        Post { here, unlike, open, keys: vec![(here.node, 0)], places: [0; _], closed, pool }
+        Post {
+            here,
+            unlike,
+            open,
+            keys: vec![(here.node, 0)],
+            places: [0; _],
+            may_have_empty,
+            closed,
+            pool,
+        }
     }
 
     /// A frame has come from this worker, which says how many its node has.
@@ -54,6 +67,11 @@ impl Post {
         } else if self.unlike.insert(node, of).is_none() && self.unlike.len() > MOST_UNLIKE_NODES {
             self.unlike.clear();
         }
+    }
+
+    #[inline(always)]
+    pub fn are_all_alike(&self) -> bool {
+        self.unlike.is_empty()
     }
 
     /// The worker that owns an address, as far as is known.
@@ -107,14 +125,19 @@ impl Post {
     #[inline(never)]
     fn open_frame(&mut self, slot: usize, key: Key, to: WorkerId) -> usize {
         if self.open.len() > MOST_OPEN {
-            self.close_others();
-            return self.place_for(to, key.1 % 2 == 1);
+            return self.begin_afresh(key, to);
         }
         let place = self.open.len();
         self.places[slot] = place as u8;
         self.keys.push(key);
         self.open.push(OpenFrame::new(Route { from: self.here, to }, self.pool.take()));
         place
+    }
+
+    #[cold]
+    fn begin_afresh(&mut self, key: Key, to: WorkerId) -> usize {
+        self.close_others();
+        self.place_for(to, key.1 % 2 == 1)
     }
 
     /// A frame of one message, which joins no other.
@@ -131,6 +154,7 @@ impl Post {
         if !frame.is_empty() {
             let next = OpenFrame::new(frame.route(), self.pool.take());
             self.closed.push(std::mem::replace(frame, next));
+            self.may_have_empty |= place > 0;
         }
     }
 
@@ -158,10 +182,13 @@ impl Post {
 
     /// Gives up the frames for all other workers.
     #[inline]
-    pub fn take_others(&mut self) -> impl Iterator<Item = OpenFrame> {
+    pub fn take_others(&mut self) -> Drain<'_, OpenFrame> {
+        if std::mem::take(&mut self.may_have_empty) {
+            self.open.extract_if(1.., |frame| frame.is_empty()).for_each(drop);
+        }
         self.places.fill(0);
         self.keys.truncate(1);
-        self.open.drain(1..).filter(|frame| !frame.is_empty())
+        self.open.drain(1..)
     }
 }
 
@@ -190,7 +217,7 @@ mod tests {
             for frame in post.closed.into_iter().map(|it| it.seal(&Default::default())) {
                 let to = frame.route().to;
                 for record in frame.records() {
-                    assert_eq!(record.to, Endpoint::Coordinator(to.index));
+                    assert_eq!(record.to(), Endpoint::Coordinator(to.index));
                     let number = record.to_shard().unwrap().latest_timestamp().0;
                     received.entry((to.node.0, to.index)).or_default().push(number);
                 }

@@ -17,9 +17,9 @@ use tallyport_shard::Prefetch;
 
 use super::{
     Worker,
-    waves::{Arrival, Spot, Waves},
+    waves::{Arrival, Run, Waves},
 };
-use crate::{QuickLoad, replica, replica::Replica};
+use crate::{QuickLoad, replica, replica::Replica, router::Router};
 
 /// The most records whose keys are fetched together.
 const LOOK_AHEAD: usize = 32;
@@ -48,59 +48,96 @@ impl Worker {
         bound: Bound,
         quick_load: &mut QuickLoad,
     ) {
+        let records = self.take_stamps(frames);
         if bound == Bound::Applies {
-            let records = frames.iter().map(|frame| frame.record_count() as u32);
-            self.pressure_meter.note_inputs(records.fold(0, u32::saturating_add));
+            self.pressure_meter.note_inputs(records);
         }
-        frames.retain_mut(|frame| self.admits(frame));
-        let mut waves = self.waves.take().unwrap_or_default();
-        let mut fetched = 0;
-        for (nth, frame) in frames.iter().enumerate() {
-            let is_for_here = frame.route().to.node == self.ctx.router.node;
-            let mut records = frame.records();
-            while let (left, Some(record)) = (records.bytes_left(), records.next()) {
-                let spot = Spot { frame: nth as u32, left: left as u32 };
-                // A node that wants to join contacts the agent without knowing whose it is.
-                if !(is_for_here || record.to == Endpoint::Agent)
-                    || !self.ctx.router.owns(record.to)
-                {
-                    self.ctx.router.counters.dropped += 1;
-                } else if record.is_for_shard() && bound == Bound::Applies && !self.backlog.admits()
-                {
-                    self.hold(frames, spot);
-                } else if waves.push(record.kind(), spot) {
-                    if let Endpoint::Group(group) = record.to {
-                        self.replica_set.prefetch(group, &mut fetched);
-                    }
+        self.deliver_records(frames, bound, quick_load);
+        let pool = self.ctx.router.frame_pool();
+        while let Some(frame) = frames.pop() {
+            pool.put(frame);
+        }
+    }
+
+    /// Heeds the frames' stamps, and empties those that are refused. Returns how many records they had.
+    #[inline(never)]
+    fn take_stamps(&mut self, frames: &mut [Frame]) -> u32 {
+        let is_calm = self.fence.is_open() && !self.client_routes.has_exits();
+        let (mut records, mut latest_wall) = (0u32, None);
+        for frame in frames {
+            let (router, route, stamp) = (&mut self.ctx.router, frame.route(), frame.stamp());
+            records = records.saturating_add(frame.record_count() as u32);
+            // Nothing but its clocks is news.
+            // mutant: usual_frame
+            if is_calm
+                && route.to.node == router.node
+                && router.is_alike(route.from, &stamp)
+                && SentTimes::has_only_own(stamp.wall)
+                && router.clock.accepts(stamp.clock)
+            {
+                router.clock.observe(stamp.clock);
+                if route.from.node != router.node {
+                    latest_wall = latest_wall.max(Some(stamp.wall));
+                }
+            } else if !self.admits(frame) {
+                *frame = frame.with_records([]);
+            }
+        }
+        // mutant: usual_frame_tells_wall
+        latest_wall.into_iter().for_each(|wall| self.hear_times(wall));
+        records
+    }
+
+    fn hear_times(&mut self, packed: u64) {
+        let (clock, SentTimes { own, told }) =
+            (&mut self.ctx.router.clock, SentTimes::unpack(packed));
+        own.into_iter().for_each(|it| clock.hear_wall(it));
+        told.into_iter().for_each(|it| clock.hear_told_time(it));
+    }
+
+    #[inline(never)]
+    fn deliver_records(&mut self, frames: &[Frame], bound: Bound, quick_load: &mut QuickLoad) {
+        let (waves, mut fetched) = (&mut Waves::new(), 0);
+        for frame in frames {
+            for record in frame.records() {
+                let arrival = Arrival { frame, record };
+                if record.is_for_shard() && bound == Bound::Applies && !self.backlog.admits() {
+                    self.backlog.hold(frame, record, &mut self.ctx.router.counters);
+                } else if waves.push(arrival) {
+                    self.replica_set.prefetch(record.group(), &mut fetched);
                     if waves.is_full() {
-                        self.deliver_waves(frames, &mut waves, quick_load);
+                        self.deliver_waves(waves, quick_load);
                     }
                 } else {
-                    // A `Release` that overtook its `Prepare` would leave keys locked until a timeout.
-                    // An append that overtook another would be rejected.
-                    let is_append = record.handling.contains(Handling::APPEND);
-                    // mutant: waves_before_release
-                    if record.is_for_shard() || record.is_for_coordinator() || is_append {
-                        self.deliver_waves(frames, &mut waves, quick_load);
-                    }
-                    let is_taken = self.deliver_other(frames, spot);
-                    self.ctx.router.counters.dropped += u64::from(!is_taken);
+                    self.deliver_in_order(arrival, waves, quick_load);
                 }
             }
         }
-        self.deliver_waves(frames, &mut waves, quick_load);
-        self.waves = Some(waves);
-        frames.drain(..).for_each(|frame| self.ctx.router.frame_pool().put(frame));
+        self.deliver_waves(waves, quick_load);
     }
 
-    #[cold]
-    fn hold(&mut self, frames: &[Frame], spot: Spot) {
-        let Arrival { frame, record } = spot.open(frames);
-        self.backlog.hold(frame, record, &mut self.ctx.router.counters);
+    /// Delivers a record that goes in no wave.
+    #[inline(never)]
+    fn deliver_in_order(
+        &mut self,
+        arrival: Arrival,
+        waves: &mut Waves,
+        quick_load: &mut QuickLoad,
+    ) {
+        let record = arrival.record;
+        // An append that overtook another would be rejected, and a `Release` that overtook its `Prepare`
+        // would leave keys locked until a timeout.
+        let is_append = record.handling().contains(Handling::APPEND);
+        // mutant: waves_before_release
+        if record.is_for_shard() || record.is_for_coordinator() || is_append {
+            self.deliver_waves(waves, quick_load);
+        }
+        let is_taken = self.ctx.router.owns(record.to()) && self.deliver_other(arrival);
+        self.ctx.router.counters.dropped += u64::from(!is_taken);
     }
 
     /// Takes a frame's stamp. Says whether what is left of the frame is to be delivered here.
-    #[inline(always)]
+    #[inline(never)]
     fn admits(&mut self, frame: &mut Frame) -> bool {
         let (ctx, route, stamp) = (&mut self.ctx, frame.route(), frame.stamp());
         let (router, sender) = (&mut ctx.router, route.from.node);
@@ -120,92 +157,93 @@ impl Worker {
             return false;
         }
         router.clock.observe(stamp.clock);
-        if sender != router.node {
-            let SentTimes { own, told } = SentTimes::unpack(stamp.wall);
-            own.into_iter().for_each(|it| router.clock.hear_wall(it));
-            told.into_iter().for_each(|it| router.clock.hear_told_time(it));
+        let here = router.node;
+        if sender != here {
+            self.hear_times(stamp.wall);
         }
-        self.client_routes.heard_from(sender, router.now());
-        ctx.hear_of_shards(stamp.shards, sender);
-        true
-    }
-
-    fn deliver_waves(&mut self, frames: &[Frame], waves: &mut Waves, quick_load: &mut QuickLoad) {
-        if !waves.is_empty() {
-            let [raft, replies, requests] = waves.take();
-            if !raft.is_empty() {
-                self.deliver_raft(frames, raft);
-            }
-            replies.chunks(LOOK_AHEAD).for_each(|chunk| self.deliver_replies(frames, chunk));
-            requests
-                .chunks(LOOK_AHEAD)
-                .for_each(|it| self.deliver_requests(frames, it, quick_load));
-        }
+        self.client_routes.heard_from(sender, self.ctx.router.now());
+        self.ctx.hear_of_shards(stamp.shards, sender);
+        // A node that wants to join contacts the agent without knowing whose it is.
+        route.to.node == here
+            || frame.retain(|record| {
+                let is_kept = record.to() == Endpoint::Agent;
+                self.ctx.router.counters.dropped += u64::from(!is_kept);
+                is_kept
+            })
     }
 
     #[inline(never)]
-    fn deliver_raft(&mut self, frames: &[Frame], spots: &[Spot]) {
-        for spot in spots {
-            let Arrival { frame, record } = spot.open(frames);
-            if let Endpoint::Group(group) = record.to
-                && record.from == record.to
+    fn deliver_waves(&mut self, waves: &mut Waves, quick_load: &mut QuickLoad) {
+        if waves.is_empty() {
+            return;
+        }
+        let [raft, mut replies, mut requests] = waves.sort();
+        if !raft.is_empty() {
+            self.deliver_raft(raft);
+        }
+        while !replies.is_empty() {
+            replies.advance(self.deliver_replies(replies));
+        }
+        while !requests.is_empty() {
+            requests.advance(self.deliver_requests(requests, quick_load));
+        }
+        waves.clear();
+    }
+
+    #[inline(never)]
+    fn deliver_raft(&mut self, run: Run) {
+        for Arrival { frame, record } in run.iter() {
+            if record.is_between_peers()
                 && let Some(message) = record.to_raft()
             {
                 let sender = frame.route().from.node;
-                self.replica_set.receive_flat(group, sender, &message, &mut self.ctx);
+                self.replica_set.receive_flat(record.group(), sender, &message, &mut self.ctx);
             } else {
                 self.ctx.router.counters.dropped += 1;
             }
         }
     }
 
+    /// Delivers the first few replies, and says how many.
     #[inline(never)]
-    fn deliver_replies(&mut self, frames: &[Frame], spots: &[Spot]) {
+    fn deliver_replies(&mut self, run: Run) -> usize {
         let mut views = Views::new();
-        for spot in spots {
+        for it in run.iter().take(LOOK_AHEAD) {
             let view = next_view(&mut views);
-            spot.open(frames).record.open_for_coordinator(view);
+            it.record.open_for_coordinator(view);
             view.iter().for_each(|reply| self.ctx.coordinator_host.prefetch(reply));
         }
-        for (spot, view) in spots.iter().zip(&views) {
-            let it = spot.open(frames);
-            let is_taken = view
-                .as_ref()
-                .is_some_and(|view| self.deliver_reply(it.frame, it.sender(), it.record.to, view));
-            self.ctx.router.counters.dropped += u64::from(!is_taken);
+        for (view, it) in views.iter().zip(run.iter()) {
+            if !view.as_ref().is_some_and(|view| self.deliver_reply(it, view)) {
+                self.ctx.router.counters.dropped += 1;
+            }
         }
+        views.len()
     }
 
+    /// The same for requests.
     #[inline(never)]
-    fn deliver_requests(&mut self, frames: &[Frame], spots: &[Spot], quick_load: &mut QuickLoad) {
+    fn deliver_requests(&mut self, run: Run, quick_load: &mut QuickLoad) -> usize {
         let mut views = Views::new();
-        for (nth, spot) in spots.iter().enumerate() {
-            if nth == views.len() {
-                self.open_requests(frames, &spots[nth..], &mut views);
+        self.open_requests(run, &mut views);
+        for (view, it) in views.iter_mut().zip(run.iter()) {
+            if !view.as_mut().is_some_and(|view| self.deliver_request(it, view, quick_load)) {
+                self.ctx.router.counters.dropped += 1;
             }
-            let it = spot.open(frames);
-            let is_taken = views[nth].as_mut().is_some_and(|view| {
-                self.deliver_request(it.frame, it.sender(), it.record.to, view, quick_load)
-            });
-            self.ctx.router.counters.dropped += u64::from(!is_taken);
         }
+        views.len()
     }
 
     /// Opens the first few requests and fetches what they will use.
     #[inline(never)]
-    fn open_requests<'a>(
-        &self,
-        frames: &'a [Frame],
-        spots: &[Spot],
-        views: &mut Views<ToShardRef<'a>>,
-    ) {
+    fn open_requests<'a>(&self, run: Run<'a, '_>, views: &mut Views<ToShardRef<'a>>) {
         let mut prefetch = Prefetch::default();
-        for spot in spots {
-            let (record, view) = (spot.open(frames).record, next_view(views));
+        for Arrival { record, .. } in run.iter().take(LOOK_AHEAD) {
+            let view = next_view(views);
             record.open_for_shard(view);
-
-            if let (Endpoint::Group(shard), Some(request)) = (record.to, view)
-                && let Some(leader) = self.replica_set.get(shard).and_then(Replica::shard_leader)
+            if let Some(request) = view
+                && let Some(leader) =
+                    self.replica_set.get(record.group()).and_then(Replica::shard_leader)
             {
                 prefetch.add_message(leader, request);
                 if prefetch.is_full() {
@@ -221,38 +259,31 @@ impl Worker {
     #[inline]
     fn deliver_request(
         &mut self,
-        frame: &Frame,
-        from: Address,
-        to: Endpoint,
+        arrival: &Arrival,
         request: &mut ToShardRef,
         quick_load: &mut QuickLoad,
     ) -> bool {
-        let (ctx, Endpoint::Group(shard)) = (&mut self.ctx, to) else { return false };
+        let (from, to, ctx) = (arrival.sender(), arrival.record.to(), &mut self.ctx);
+        let Endpoint::Group(shard) = to else { return false };
         // mutant: absurd_request
         if !ctx.router.clock.accepts(request.latest_timestamp()) {
             return false;
         }
         match (from.endpoint, &*request) {
-            (Endpoint::Coordinator(_), ToShardRef::AckRequest(question)) => {
+            (Endpoint::Coordinator(_), ToShardRef::AckRequest(question)) if ctx.router.owns(to) => {
                 ctx.coordinator_host.local_acks.answer(question, (to, from), &mut ctx.router);
             }
+            (Endpoint::Coordinator(_), ToShardRef::AckRequest(_)) => return false,
             (Endpoint::Coordinator(_) | Endpoint::Group(_), _) if shard != GroupId::MAP => {
                 if let Some(confirmation) = request.confirmation_mut() {
                     self.fence.distrust_lost_follower(confirmation);
                 }
                 self.status_reporter.note_change();
                 ctx.metrics_sampler.note_request();
-                let shards = frame.stamp().shards;
+                let shards = arrival.frame.stamp().shards;
                 match self.replica_set.touch(shard) {
                     Some(replica) => replica.serve_ref(from, shards, request, ctx, quick_load),
-                    None => replica::redirect(
-                        shard,
-                        None,
-                        from,
-                        shards,
-                        request.to_owned(),
-                        &mut ctx.router,
-                    ),
+                    None => return redirect_flat((from, shard), shards, request, &mut ctx.router),
                 }
             }
             _ => return false,
@@ -262,29 +293,28 @@ impl Worker {
 
     /// Gives a flat message to the coordinator.
     #[inline]
-    fn deliver_reply(
-        &mut self,
-        frame: &Frame,
-        from: Address,
-        to: Endpoint,
-        reply: &ToCoordinatorRef,
-    ) -> bool {
-        let ctx = &mut self.ctx;
+    fn deliver_reply(&mut self, arrival: &Arrival, reply: &ToCoordinatorRef) -> bool {
+        let (from, to, ctx) = (arrival.sender(), arrival.record.to(), &mut self.ctx);
         let is_sound = matches!((from.endpoint, to), (Endpoint::Group(shard), Endpoint::Coordinator(_))
             if ctx.coordinator_host.is_shard(shard))
+            && ctx.router.owns(to)
             && ctx.router.clock.accepts(reply.latest_timestamp());
         if is_sound {
-            ctx.coordinator_host.receive_ref(from, reply, frame.stamp().pressure, &mut ctx.router);
+            ctx.coordinator_host.receive_ref(
+                from,
+                reply,
+                arrival.frame.stamp().pressure,
+                &mut ctx.router,
+            );
         }
         is_sound
     }
 
     /// Decodes a message that has no view, and gives it to its receiver.
     #[inline(never)]
-    fn deliver_other(&mut self, frames: &[Frame], spot: Spot) -> bool {
-        let arrival = spot.open(frames);
+    fn deliver_other(&mut self, arrival: Arrival) -> bool {
         let (from, Arrival { frame, record }) = (arrival.sender(), arrival);
-        let (ctx, to, stamp) = (&mut self.ctx, record.to, frame.stamp());
+        let (ctx, to, stamp) = (&mut self.ctx, record.to(), frame.stamp());
         let Ok(message) = record.message() else { return false };
         // mutant: absurd_message
         if !ctx.router.clock.accepts(message.latest_timestamp()) {
@@ -399,4 +429,19 @@ impl Worker {
         }
         true
     }
+}
+
+/// Answers a request for a shard of which this worker has no replica. Says whether that was for it to do.
+#[cold]
+fn redirect_flat(
+    (from, shard): (Address, GroupId),
+    shards: u16,
+    request: &ToShardRef,
+    router: &mut Router,
+) -> bool {
+    let is_ours = router.owns(Endpoint::Group(shard));
+    if is_ours {
+        replica::redirect(shard, None, from, shards, (*request).to_owned(), router);
+    }
+    is_ours
 }

@@ -4,6 +4,7 @@
 //! allows any order, and this one finishes work before it begins more: a lock is released before a
 //! request can meet it, and a read comes before the writes that it would have to wait for.
 
+use smallvec::SmallVec;
 use tallyport_model::{
     Address,
     frame::Frame,
@@ -14,7 +15,7 @@ use tallyport_model::{
 };
 
 /// At most this many records are put in order together.
-const MOST_RECORDS: usize = 255;
+const MOST_RECORDS: usize = 128;
 
 const RAFT: [u8; 4] = RaftRef::KINDS;
 const REPLIES: [u8; 6] = [
@@ -52,6 +53,7 @@ const RANKS: [u8; 256] = {
 };
 
 /// A record, and the frame that it came in.
+#[derive(Clone, Copy)]
 pub(super) struct Arrival<'a> {
     pub frame: &'a Frame,
     pub record: Record<'a>,
@@ -60,78 +62,94 @@ pub(super) struct Arrival<'a> {
 impl Arrival<'_> {
     #[inline]
     pub fn sender(&self) -> Address {
-        Address { node: self.frame.route().from.node, endpoint: self.record.from }
-    }
-}
-
-/// Where a record lies among the frames that are being delivered.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Spot {
-    pub frame: u32,
-    /// How many bytes of that frame are left where the record begins.
-    pub left: u32,
-}
-
-impl Spot {
-    #[inline(always)]
-    pub fn open(self, frames: &[Frame]) -> Arrival<'_> {
-        let frame = &frames[self.frame as usize];
-        Arrival { frame, record: frame.record_at(self.left as usize) }
+        Address { node: self.frame.route().from.node, endpoint: self.record.from() }
     }
 }
 
 /// Flat records that have yet to be delivered. A *wave* is those of one kind, as they arrived.
-pub(super) struct Waves {
-    count: u8,
+pub(super) struct Waves<'a> {
     sizes: [u8; WAVES],
-    ranks: [u8; MOST_RECORDS + 1],
-    arrived: [Spot; MOST_RECORDS + 1],
-    ordered: [Spot; MOST_RECORDS + 1],
+    ranks: [u8; MOST_RECORDS],
+    arrived: SmallVec<[Arrival<'a>; MOST_RECORDS]>,
+    /// Their places, wave by wave.
+    ordered: [u8; MOST_RECORDS],
 }
 
-impl Default for Waves {
-    fn default() -> Waves {
-        let spots = [Spot::default(); MOST_RECORDS + 1];
-        Waves { count: 0, sizes: [0; WAVES], ranks: [0; _], arrived: spots, ordered: spots }
+/// Some records, in the order of their delivery.
+#[derive(Clone, Copy)]
+pub(super) struct Run<'a, 'b> {
+    arrived: &'b [Arrival<'a>],
+    places: &'b [u8],
+}
+
+impl<'a> Waves<'a> {
+    #[inline(always)]
+    pub fn new() -> Waves<'a> {
+        Waves { sizes: [0; _], ranks: [0; _], arrived: SmallVec::new(), ordered: [0; _] }
     }
-}
 
-impl Waves {
-    /// Takes a record if it is of a kind that goes in waves, and says whether it did.
-    #[inline]
-    pub fn push(&mut self, kind: u8, spot: Spot) -> bool {
-        let (rank, nth) = (RANKS[usize::from(kind)], usize::from(self.count));
+    /// Takes a record if it is of a kind that goes in waves, and says whether it did. It must not be full.
+    #[inline(always)]
+    pub fn push(&mut self, arrival: Arrival<'a>) -> bool {
+        let rank = RANKS[usize::from(arrival.record.kind())];
         let Some(size) = self.sizes.get_mut(usize::from(rank)) else { return false };
-        (*size, self.count) = (size.wrapping_add(1), self.count + 1);
-        (self.ranks[nth], self.arrived[nth]) = (rank, spot);
+        *size = size.wrapping_add(1);
+        self.ranks[self.arrived.len() % MOST_RECORDS] = rank;
+        self.arrived.push(arrival);
         true
     }
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.count == 0
+        self.arrived.is_empty()
     }
 
     #[inline]
     pub fn is_full(&self) -> bool {
-        usize::from(self.count) == MOST_RECORDS
+        self.arrived.len() == MOST_RECORDS
     }
 
     /// Raft's records, the replies to the coordinator and the requests to shards, each wave by wave.
-    /// It is then empty.
+    /// It must then be [cleared](Waves::clear).
     #[inline]
-    pub fn take(&mut self) -> [&[Spot]; 3] {
-        let (mut starts, mut count) = (std::mem::take(&mut self.sizes), 0u8);
-        for start in &mut starts {
+    pub fn sort(&mut self) -> [Run<'a, '_>; 3] {
+        let (starts, arrived, mut count) = (&mut self.sizes, &self.arrived[..], 0u8);
+        for start in starts.iter_mut() {
             count = count.wrapping_add(std::mem::replace(start, count));
         }
         let (replies, requests) = (starts[RAFT.len()], starts[RAFT.len() + REPLIES.len()]);
-        for nth in 0..usize::from(std::mem::take(&mut self.count)) {
-            let next = &mut starts[usize::from(self.ranks[nth])];
-            self.ordered[usize::from(*next)] = self.arrived[nth];
+        for (&rank, nth) in self.ranks[..arrived.len()].iter().zip(0..=u8::MAX) {
+            let next = &mut starts[usize::from(rank)];
+            self.ordered[usize::from(*next) % MOST_RECORDS] = nth;
             *next = next.wrapping_add(1);
         }
-        [(0, replies), (replies, requests), (requests, count)]
-            .map(|(start, end)| &self.ordered[start.into()..end.into()])
+        let (rest, requests) = self.ordered[..count.into()].split_at(requests.into());
+        let (raft, replies) = rest.split_at(replies.into());
+        let run = |places| Run { arrived, places };
+        [run(raft), run(replies), run(requests)]
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.sizes = [0; _];
+        self.arrived.clear();
+    }
+}
+
+impl<'a, 'b> Run<'a, 'b> {
+    #[inline(always)]
+    pub fn is_empty(self) -> bool {
+        self.places.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn iter(self) -> impl Iterator<Item = &'b Arrival<'a>> {
+        self.places.iter().map(|&place| &self.arrived[usize::from(place)])
+    }
+
+    /// Leaves out the first so many.
+    #[inline(always)]
+    pub fn advance(&mut self, count: usize) {
+        self.places = &self.places[count..];
     }
 }

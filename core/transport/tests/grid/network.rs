@@ -50,9 +50,9 @@ impl Encode for Dummy {
         let mut ping = OpenFrame::new(route(0, 0), Vec::with_capacity(128));
         ping.push(from, to, &ToShard::LeaderPing);
         let ping = ping.seal(&Stamp::default());
-        let mut record = ping.records().next().unwrap();
-        record.handling = self.0;
-        record.write(from, to, out);
+        let start = out.len();
+        ping.records().next().unwrap().write(from, to, out);
+        out[start + 8..][..2].copy_from_slice(&self.0.bits().to_le_bytes());
         out.resize(out.len().max(HEAD_BYTES + self.1), 0xff);
         self.0
     }

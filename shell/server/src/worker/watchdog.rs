@@ -130,7 +130,7 @@ struct WatchedThread {
     /// The kernel's file about it. Where there is none, the thread is never found to be stuck.
     stat_path: String,
     turns: Arc<AtomicU64>,
-    activities: Arc<Activities>,
+    activities: &'static Activities,
     turn: TurnUsage,
 }
 

@@ -99,7 +99,7 @@ impl Outgoing {
             rest = Records(records);
             let (name, record) = (u64::from_le_bytes(name), rest.next()?);
             let to = match tag {
-                AT_NODE => Recipient::At(Address { node: NodeId(name), endpoint: record.to }),
+                AT_NODE => Recipient::At(Address { node: NodeId(name), endpoint: record.to() }),
                 _ => Recipient::Slot { slot: Slot(name as u16), routine: tag == ROUTINE_AT_SLOT },
             };
             Some((to, record))
@@ -113,7 +113,7 @@ impl Outgoing {
             self.0.get(start + PREFIX_BYTES..).and_then(|it| Records(it).next())
         {
             let (body, is_prepared) =
-                (start + PREFIX_BYTES + HEAD_BYTES, record.kind == Prepared::KIND);
+                (start + PREFIX_BYTES + HEAD_BYTES, record.kind() == Prepared::KIND);
             start += PREFIX_BYTES + record.size();
             if is_prepared {
                 let clock = self.0[body..].first_chunk_mut().expect("the clock is its first field");

@@ -238,7 +238,9 @@ fn a_flat_message_is_refused_in_any_other_form() {
         (kind::OTHER, codec::encode(&Message::Shard(request))),
     ];
     for (kind, body) in forms {
-        assert!(Record { kind, body: &body, ..held.record() }.message().is_err());
+        let mut head = *held.record().head;
+        head[HEAD_BYTES - 1] = kind;
+        assert!(Record { head: &head, body: &body }.message().is_err());
     }
 }
 
@@ -274,7 +276,7 @@ fn flat_messages_match_their_golden_bytes() {
     let raft = raft_messages().into_iter().enumerate().filter(|(nth, _)| *nth != 1);
     let raft = raft.map(|(_, it)| ("a message of Raft", Held::of(&it)));
     let samples = requests.chain(replies).chain(raft).map(|(name, held)| {
-        let Record { kind, body, .. } = held.record();
+        let (kind, body) = (held.record().kind(), held.record().body);
         (format!("{name} of kind {kind}"), body.to_vec())
     });
     tallyport_golden::check_sent_bytes("model::messages::records", samples);
