@@ -179,8 +179,9 @@ fn rafts_common_messages_are_flat_even_if_they_carry_incarnations() {
             assert!(held.record().to_raft().is_some());
             assert_eq!(codec::encode(&held.record().message().unwrap()), codec::encode(&message));
             let record = held.record();
-            (0..record.body.len())
-                .for_each(|at| _ = Record { body: &record.body[..at], ..record }.message());
+            (0..record.body.len()).for_each(|at| {
+                _ = Record { head: record.head, body: &record.body[..at] }.message()
+            });
             let Message::Replication(message) = &mut message else { unreachable!() };
             message.known =
                 Some(Box::new(replication::KnownIncarnations(known.into_iter().collect())));
@@ -218,13 +219,15 @@ fn a_body_that_is_cut_short_or_goes_on_is_refused_and_no_damage_causes_a_panic()
         .chain(replies().into_iter().map(Message::Coordinator));
     for held in messages.map(|message| Held::of(&message)) {
         let record = held.record();
-        assert!(Record { body: &[record.body, &[0]].concat(), ..record }.message().is_err());
+        assert!(
+            Record { head: record.head, body: &[record.body, &[0]].concat() }.message().is_err()
+        );
         for at in 0..record.body.len() {
-            assert!(Record { body: &record.body[..at], ..record }.message().is_err());
+            assert!(Record { head: record.head, body: &record.body[..at] }.message().is_err());
             for byte in [0, 1, 0x80, 0xff] {
                 let mut body = record.body.to_vec();
                 body[at] = byte;
-                _ = Record { body: &body, ..record }.message();
+                _ = Record { head: record.head, body: &body }.message();
             }
         }
     }
