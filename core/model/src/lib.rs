@@ -38,7 +38,7 @@ pub use messages::{
 pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};
 pub use txn::{key_scan, request, step};
 pub use types::{
-    blob::{Blob, integer},
+    blob::{Blob, integer, short_digits},
     hashing::{ProcessSeed, seed_hash_tables},
     ids::{ClusterId, GroupId, NodeId, ReplicaId},
     overload::{OverloadDetector, TOLERABLE_WAIT},

@@ -73,9 +73,15 @@ impl Blob {
     #[inline(always)]
     pub fn is(&self, other: &[u8]) -> bool {
         match &self.0 {
-            Repr::Inline(ours) => {
-                ours.length as usize == other.len() && *ours == Inline::new(other, ours.length)
+            Repr::Inline(ours) if ours.length as usize != other.len() => false,
+            Repr::Inline(ours) if other.len() >= 8 => {
+                let word = |bytes: &[u8], at: usize| {
+                    bytes[at..].first_chunk().copied().map(u64::from_le_bytes)
+                };
+                let last = other.len() - 8;
+                [0, last / 2, last].into_iter().all(|at| word(&ours.bytes, at) == word(other, at))
             }
+            Repr::Inline(ours) => ours.bytes[..8] == words_of(other)[0].to_le_bytes(),
             Repr::Shared(ours) => **ours == *other,
         }
     }
@@ -128,15 +134,22 @@ pub(super) fn words_of(bytes: &[u8]) -> [u64; 3] {
 /// The integer that these bytes spell. As in Redis, `+1`, `01` and `-0` spell none.
 #[inline]
 pub fn integer(bytes: &[u8]) -> Option<i64> {
-    let (1..=8, [b'1'..=b'9', ..]) = (bytes.len(), bytes) else { return any_integer(bytes) };
-    // Up to eight digits are checked and summed within one word.
-    let digits = (words_of(bytes)[0] ^ ZEROS) << (64 - 8 * bytes.len());
-    if (digits | digits.wrapping_add(0x7676_7676_7676_7676)) & 0x8080_8080_8080_8080 != 0 {
-        return None;
-    }
+    let Some(word) = short_digits(bytes) else { return any_integer(bytes) };
+    // Up to eight digits are summed within one word.
+    let digits = (word ^ ZEROS) << (64 - 8 * bytes.len());
     let pairs = (digits.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
     let fours = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
     Some((fours.wrapping_mul(10_000 << 32 | 1) >> 32) as i64)
+}
+
+/// These bytes as a little-endian word, if they spell a positive integer of up to eight digits.
+#[inline(always)]
+pub fn short_digits(bytes: &[u8]) -> Option<u64> {
+    let (1..=8, [b'1'..=b'9', ..]) = (bytes.len(), bytes) else { return None };
+    let word = words_of(bytes)[0];
+    let digits = (word ^ ZEROS) << (64 - 8 * bytes.len());
+    let others = (digits | digits.wrapping_add(0x7676_7676_7676_7676)) & 0x8080_8080_8080_8080;
+    (others == 0).then_some(word)
 }
 
 #[inline(never)]

@@ -70,8 +70,48 @@ fn crc16(bytes: &[u8]) -> u16 {
 }
 
 /// What stands between the first `{` and the next `}`, if anything does.
-#[inline]
+#[inline(always)]
 fn hash_tag(key: &[u8]) -> Option<&[u8]> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some([opening, closing]) = first_braces(key) {
+        let start = opening.trailing_zeros() + 1;
+        return match u64::from(closing) >> start {
+            0 if key.len() > 32 => hash_tag_anywhere(key),
+            0 => None,
+            after => key.get(start as usize..(start + after.trailing_zeros()) as usize),
+        }
+        .filter(|tag| !tag.is_empty());
+    }
+    hash_tag_anywhere(key)
+}
+
+/// A bit for each `{` and one for each `}` among the first 32 bytes of a key that has at least eight.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+#[allow(unsafe_code, reason = "stable Rust has no portable way to compare 16 bytes into a mask")]
+fn first_braces(key: &[u8]) -> Option<[u32; 2]> {
+    use std::arch::x86_64::{_mm_cmpeq_epi8, _mm_movemask_epi8, _mm_set_epi64x, _mm_set1_epi8};
+    let among = |low: &[u8; 8], high: &[u8; 8]| {
+        let (low, high) = (i64::from_le_bytes(*low), i64::from_le_bytes(*high));
+        // SAFETY: every x86-64 has these instructions, and they touch no memory.
+        let mask = |brace: u8| unsafe {
+            _mm_movemask_epi8(_mm_cmpeq_epi8(_mm_set_epi64x(high, low), _mm_set1_epi8(brace as i8)))
+        };
+        [mask(b'{') as u32, mask(b'}') as u32]
+    };
+    let key = &key[..key.len().min(32)];
+    let (Some(first), Some(last)) = (key.first_chunk::<16>(), key.last_chunk::<16>()) else {
+        let [opening, closing] = among(key.first_chunk()?, key.last_chunk()?);
+        let place = |bits: u32| bits & 0xff | bits >> 8 << (key.len() - 8);
+        return Some([place(opening), place(closing)]);
+    };
+    let first = among(first.first_chunk()?, first.last_chunk()?);
+    let last = among(last.first_chunk()?, last.last_chunk()?);
+    Some([first[0] | last[0] << (key.len() - 16), first[1] | last[1] << (key.len() - 16)])
+}
+
+#[inline(never)]
+fn hash_tag_anywhere(key: &[u8]) -> Option<&[u8]> {
     let start = find(b'{', key, 0)?.wrapping_add(1);
     let tag = key.get(start..find(b'}', key, start)?)?;
     (!tag.is_empty()).then_some(tag)
@@ -120,6 +160,16 @@ mod tests {
                 let expected = (from..length).find(|&at| key[at] == b'{');
                 assert_eq!(find(b'{', &key[..length], from), expected);
             }
+        }
+    }
+
+    #[test]
+    fn a_tag_is_the_same_wherever_its_braces_stand() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for (length, odds) in (0..70).flat_map(|it| (0..4000).map(move |nth| (it, 2 + nth % 60))) {
+            let byte = |_| *b"{}".get(random.usize(..odds)).unwrap_or(&b'k');
+            let key = Vec::from_iter((0..length).map(byte));
+            assert_eq!(hash_tag(&key), hash_tag_anywhere(&key), "{key:?}");
         }
     }
 
