@@ -5,7 +5,6 @@
 //! free takes one load that stays in the processor's cache. A key's locks are either all light or all in
 //! the table, and whoever must wait [inflates](super::LockTable::inflate) them first.
 
-use slab::Slab;
 use tallyport_model::{Instant, Threshold, Timestamp, protocol::Attempt};
 
 use super::{
@@ -23,7 +22,9 @@ const UNUSED: Bucket = Bucket { first: END, inflated: 0 };
 
 pub struct LightHolds {
     buckets: Box<[Bucket]>,
-    holds: Slab<Hold>,
+    /// A hold is written and read where it lies, and is never moved. The vacant ones form a chain of their own.
+    holds: Vec<Hold>,
+    vacant: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -34,6 +35,7 @@ struct Bucket {
     inflated: u32,
 }
 
+#[derive(Clone)]
 pub struct Hold {
     next: u32,
     pub since: Instant,
@@ -43,7 +45,7 @@ pub struct Hold {
 
 impl LightHolds {
     pub fn new() -> LightHolds {
-        LightHolds { buckets: Box::new([UNUSED]), holds: Slab::new() }
+        LightHolds { buckets: Box::new([UNUSED]), holds: Vec::new(), vacant: END }
     }
 
     /// A shard that has never had a lock has a single bucket, since a node may lead thousands of those.
@@ -91,9 +93,28 @@ impl LightHolds {
 
     #[inline]
     pub fn add(&mut self, holder: &LockHolder, request: &LockRequest, since: Instant) {
-        let number = self.holds.vacant_key() as u32;
+        if self.vacant == END {
+            self.grow(holder, request, since);
+        }
+        let number = self.vacant;
         let next = std::mem::replace(&mut self.bucket_to_fill(request.lock.key).first, number);
-        self.holds.insert(Hold { next, since, holder: *holder, request: request.clone() });
+        let hold = &mut self.holds[number as usize];
+        self.vacant = std::mem::replace(&mut hold.next, next);
+        (hold.since, hold.holder) = (since, *holder);
+        hold.request = request.clone();
+    }
+
+    #[cold]
+    fn grow(&mut self, holder: &LockHolder, request: &LockRequest, since: Instant) {
+        self.vacant = self.holds.len() as u32;
+        self.holds.push(Hold { next: END, since, holder: *holder, request: request.clone() });
+    }
+
+    #[inline(always)]
+    fn vacate(&mut self, number: usize) {
+        let hold = &mut self.holds[number];
+        hold.next = std::mem::replace(&mut self.vacant, number as u32);
+        hold.request.lock.field = None;
     }
 
     /// Gives the holder's new state to its holds on this key. Returns whether it has any.
@@ -113,12 +134,15 @@ impl LightHolds {
     #[inline]
     pub fn remove(&mut self, lock: &LockId, attempt: Attempt) -> bool {
         let is_it = |it: &Hold| it.holder.owner.attempt == attempt && it.request.lock == *lock;
-        self.unlink(lock.key, is_it).map(|number| self.holds.remove(number)).is_some()
+        self.unlink(lock.key, is_it).map(|number| self.vacate(number)).is_some()
     }
 
     /// Removes the newest hold on a key or on any of its fields.
     pub fn pop(&mut self, key: KeyId) -> Option<Hold> {
-        self.unlink(key, |it| it.request.lock.key == key).map(|number| self.holds.remove(number))
+        let number = self.unlink(key, |it| it.request.lock.key == key)?;
+        let hold = self.holds[number].clone();
+        self.vacate(number);
+        Some(hold)
     }
 
     /// As [`Lock::check`](super::Lock::check), but it says only whether the request is granted.
@@ -160,8 +184,10 @@ impl LightHolds {
         })
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Hold> {
-        self.holds.iter().map(|(_, hold)| hold)
+    /// How many holds there are. It walks the vacant ones, so it is for tests.
+    pub fn count(&self) -> usize {
+        let after = |number: u32| self.holds.get(number as usize).map(|hold| hold.next);
+        self.holds.len() - std::iter::successors(after(self.vacant), |&it| after(it)).count()
     }
 
     #[inline(always)]

@@ -38,7 +38,7 @@ impl LockTable {
             self.verify_light(id, users).map_err(|fault| format!("{id:?}: {fault}"))?;
             holds += users.holders.len();
         }
-        verify!(holds == self.light.iter().count(), "a light hold has no intent");
+        verify!(holds == self.light.count(), "a light hold has no intent");
         let to_wake = self.locks.values().filter(|lock| lock.is_to_wake).count();
         verify!(to_wake == self.to_wake.len(), "the list of locks to wake is wrong");
         Ok(())
