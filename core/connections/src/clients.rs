@@ -50,11 +50,11 @@ use std::{
 use slab::Slab;
 use tallyport_model::{
     HashSet, Instant, Slot, SlotMap,
-    request::{Answer, Request, Ticket},
+    request::{Answer, Request, Snapshot, Ticket},
 };
 use tallyport_node::standstill::{MAX_SLEEP, has_stood_still};
 use tallyport_redis::{
-    AuditEntry, Policy, ResendDetector, Response, Session, limits::BUFFER_BYTES,
+    AuditEntry, CallId, Policy, ResendDetector, Response, Session, limits::BUFFER_BYTES,
 };
 
 use self::{
@@ -401,26 +401,61 @@ impl<S: Stream> Clients<S> {
 
     /// Gives a response to its session. If the client has gone, releases any snapshot pinned for it.
     #[inline]
-    pub fn respond(&mut self, ticket: Ticket, mut response: Response) {
-        self.large_requests.release(ticket);
-        let Some(Caller { key, seat, id, read_at }) = self.calls.end(ticket) else {
-            return self.drop_response(ticket, response);
-        };
-        // mutant: response_for_successor
-        let Some(connection) = self.connections.get_mut(key).filter(|it| it.seat == seat) else {
-            return self.drop_response(ticket, response);
-        };
-        connection.calls -= 1;
-        if let (Response::Answer(_), Some(now)) = (&response, self.awake_at) {
-            self.usage.of(&connection.session, &mut connection.usage).latency.record(now - read_at);
+    pub fn respond(&mut self, ticket: Ticket, response: Response) {
+        match self.end_call(ticket, matches!(response, Response::Answer(_))) {
+            Some((key, id, _)) => self.give_response(ticket, (key, id), response),
+            None => self.drop_response(ticket, response),
         }
-        let is_working = connection.session.is_working_out_steps();
+    }
+
+    /// The same for the answer to a read, whose outputs are borrowed.
+    #[inline]
+    pub fn respond_to_read(&mut self, ticket: Ticket, snapshot: Snapshot) {
+        let response = || Response::Answer(snapshot.to_answer());
+        match self.end_call(ticket, true) {
+            Some((key, id, false)) if memory::is_small_read(snapshot.outputs) => {
+                self.give(key, false, |session| session.respond_to_read(id, snapshot))
+            }
+            Some((key, id, _)) => self.give_response(ticket, (key, id), response()),
+            None => self.drop_response(ticket, response()),
+        }
+    }
+
+    /// Returns the connection that is waiting for a call, its name for it, and whether it is working out steps.
+    #[inline(always)]
+    fn end_call(&mut self, ticket: Ticket, is_timed: bool) -> Option<(usize, CallId, bool)> {
+        self.large_requests.release(ticket);
+        let Caller { key, seat, id, read_at } = self.calls.end(ticket)?;
+        // mutant: response_for_successor
+        let connection = self.connections.get_mut(key).filter(|it| it.seat == seat)?;
+        connection.calls -= 1;
+        if let Some(now) = self.awake_at.filter(|_| is_timed) {
+            let latency = &mut self.usage.of(&connection.session, &mut connection.usage).latency;
+            latency.record_micros(now.0.saturating_sub(read_at.0) / 1000);
+        }
+        Some((key, id, connection.session.is_working_out_steps()))
+    }
+
+    #[inline(never)]
+    fn give_response(
+        &mut self,
+        ticket: Ticket,
+        (key, id): (usize, CallId),
+        mut response: Response,
+    ) {
+        let is_working = self.connections[key].session.is_working_out_steps();
         if is_working || !memory::is_small(&response) {
             self.make_room(ticket, key, &mut response);
         }
+        self.give(key, is_working, |session| session.respond(id, response));
+    }
+
+    /// Lets `respond` give a session its response, and sees to what follows from that.
+    #[inline(always)]
+    fn give(&mut self, key: usize, is_working: bool, respond: impl FnOnce(&mut Session)) {
         let connection = &mut self.connections[key];
         let before = connection.session.output().len();
-        connection.session.respond(id, response);
+        respond(&mut connection.session);
         let is_counted = is_working
             || connection.session.output().len() / UNCOUNTED_BYTES > before / UNCOUNTED_BYTES;
         let needs_visit = connection.session.needs_poll() && !connection.in_rotation;

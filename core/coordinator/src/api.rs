@@ -21,7 +21,7 @@ pub trait Directory: Send + Sync {
     fn cluster(&self) -> ClusterId {
         ClusterId(0)
     }
-    /// How many nodes the cluster has. It only paces the pings of leaders.
+    /// How many nodes the cluster has. It only paces the pings of leaders, and decides whom a read asks.
     fn nodes(&self) -> usize {
         1
     }

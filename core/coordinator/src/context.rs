@@ -7,7 +7,7 @@ use tallyport_model::{
     control::PinId,
     protocol::{RequestId, ToShard},
     records::{Encode, Outgoing},
-    request::{Answer, Outcome, Ticket},
+    request::{Answer, Outcome, Snapshots, Ticket},
     step::Outputs,
 };
 
@@ -50,6 +50,8 @@ pub struct TaskContext {
     pub spare_outputs: Outputs,
     pub outgoing: Outgoing,
     pub effects: Vec<Effect>,
+    /// The answers to seated reads that need no effect of their own.
+    pub snapshots: Snapshots,
 }
 
 impl TaskContext {
@@ -72,6 +74,7 @@ impl TaskContext {
             spare_outputs: Outputs::new(),
             outgoing: Outgoing::default(),
             effects: Vec::new(),
+            snapshots: Snapshots::default(),
         }
     }
 
@@ -238,14 +241,12 @@ impl TaskContext {
         self.answer(ticket, answer, Timestamp(0));
     }
 
-    /// As [`TaskContext::answer`], for a read that has its snapshot, so many microseconds after it came.
+    /// Counts a read that has its snapshot of so many values, so many microseconds after it came.
     #[inline(always)]
-    pub fn answer_read(&mut self, ticket: Ticket, at: Timestamp, outputs: Outputs, micros: u32) {
+    pub fn count_read(&mut self, values: usize, micros: u32) {
         self.counters.read_latency.record_micros(micros.into());
         self.counters.snapshots += 1;
-        self.counters.values_read += outputs.len() as u64;
-        let (answer, committed_at) = (Answer::Snapshot { at, outputs }, Timestamp(0));
-        self.effects.push(Effect::Answer { ticket, answer, committed_at });
+        self.counters.values_read += values as u64;
     }
 
     /// Answers a request, and counts the answer.

@@ -29,7 +29,7 @@ use tallyport_model::{
     protocol::{Commit, RequestId, Status, ToCoordinator},
     quorum_recovery::{Doubt, RevivedIntent},
     records::Outgoing,
-    request::{Answer, Outages, Outcome, Ticket},
+    request::{Answer, Outages, Outcome, Snapshots, Ticket},
 };
 
 use self::{
@@ -322,9 +322,27 @@ impl Coordinator {
     }
 
     /// Takes the answers and events that have been produced since the last call.
-    #[inline]
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
+        let TaskContext { snapshots, effects, .. } = &mut self.context;
+        effects.extend(snapshots.iter().map(|(ticket, snapshot)| Effect::Answer {
+            ticket,
+            answer: snapshot.to_answer(),
+            committed_at: Timestamp(0),
+        }));
+        snapshots.clear();
+        self.other_effects()
+    }
+
+    /// The same, but it leaves the [snapshots](Coordinator::snapshots) where they are.
+    #[inline]
+    pub fn other_effects(&mut self) -> std::vec::Drain<'_, Effect> {
         self.context.effects.drain(..)
+    }
+
+    /// The answers to most simple reads, which have no allocation. Whoever passes them on must clear them.
+    #[inline]
+    pub fn snapshots(&mut self) -> &mut Snapshots {
+        &mut self.context.snapshots
     }
 
     /// The totals since the start.

@@ -34,10 +34,12 @@ impl Latency {
         self.record_micros(latency.as_micros() as u64);
     }
 
+    /// The same in microseconds.
     #[inline(always)]
-    pub(crate) fn record_micros(&mut self, micros: u64) {
-        self.total_micros += micros;
-        self.counts[bucket_of(micros)] += 1;
+    pub fn record_micros(&mut self, micros: u64) {
+        self.total_micros = self.total_micros.wrapping_add(micros);
+        let count = &mut self.counts[bucket_of(micros)];
+        *count = count.wrapping_add(1);
     }
 
     /// In microseconds, what all of a bucket is below. The last bucket takes longer times as well.
@@ -50,8 +52,10 @@ impl Latency {
 fn bucket_of(micros: u64) -> usize {
     let micros = micros.max(1 << FIRST_DOUBLING);
     let doubling = micros.ilog2();
-    let quarter = (micros >> (doubling - 2)) as u32 % 4;
-    (((doubling - FIRST_DOUBLING) * 4 + quarter) as usize).min(BUCKETS - 1)
+    // Its leading bit and the next two count from four.
+    let quarters = (micros >> doubling.wrapping_sub(2)) as u32;
+    let bucket = (4 * doubling).wrapping_add(quarters).wrapping_sub(4 * FIRST_DOUBLING + 4);
+    (bucket as usize).min(BUCKETS - 1)
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ use slab::Slab;
 use tallyport_model::{
     GroupId, Instant, NodeId, Pressure,
     protocol::{LeaderAck, RequestId},
-    records::Held,
+    records::{Held, ToCoordinatorRef},
     request::Ticket,
     step::Steps,
 };
@@ -32,7 +32,7 @@ pub use self::{
 };
 use crate::{
     admission::{Class, GateId},
-    limits::MAX_SPARE_WAVES,
+    limits::{MAX_SPARE_BATCH_BYTES, MAX_SPARE_WAVES},
     request_ids::{Owner, RequestIds},
     routes::Sent,
 };
@@ -47,6 +47,7 @@ pub struct Waves {
     spare: Vec<Wave>,
     #[expect(clippy::vec_box, reason = "each goes to a seat as it is")]
     pub spare_spreads: Vec<Box<Spread>>,
+    spare_held: Vec<Held>,
 }
 
 #[derive(Default)]
@@ -121,6 +122,8 @@ pub struct Follower {
 
 pub struct HeldReply {
     pub shard: GroupId,
+    /// The node whose answer it awaits.
+    pub follower: NodeId,
     pub pressure: Pressure,
     pub reply: Held,
     /// When its reads are sent again, unless they have been. A late ack may still confirm it.
@@ -141,11 +144,6 @@ impl Wave {
     #[inline]
     pub fn follower(&self, shard: GroupId) -> Option<&Follower> {
         self.followers.iter().find(|follower| follower.shard == shard)
-    }
-
-    /// The place of a reply that is held for this node's answer.
-    pub fn first_held_for(&self, node: NodeId) -> Option<usize> {
-        self.held.iter().position(|it| self.follower(it.shard).is_some_and(|it| it.node == node))
     }
 
     #[inline]
@@ -198,6 +196,22 @@ impl Waves {
     pub fn unseat(&mut self, index: usize) {
         self.sent[index].users -= 1;
         self.seated -= 1;
+    }
+
+    /// A copy of a reply that must wait.
+    #[inline]
+    pub fn copy(&mut self, reply: &ToCoordinatorRef) -> Held {
+        let Some(mut held) = self.spare_held.pop() else { return Held::of(reply) };
+        held.refill(reply);
+        held
+    }
+
+    /// Takes such a copy back.
+    #[inline]
+    pub fn keep(&mut self, held: Held) {
+        if self.spare_held.len() < MAX_SPARE_WAVES && held.memory() <= MAX_SPARE_BATCH_BYTES {
+            self.spare_held.push(held);
+        }
     }
 
     /// The reads that have no call.

@@ -92,7 +92,7 @@ impl Default for Tuning {
 /// Something that has arrived for a worker.
 #[derive(Debug)]
 pub enum Input {
-    /// A client's request. Gets exactly one [`Effect::Answer`].
+    /// A client's request. Gets exactly one [`Effect::Answer`], or else one [lent](crate::Surroundings::answer_reads) answer.
     Request(Ticket, Request),
     /// Where a key lives. Gets exactly one [`Effect::Located`].
     Locate(Ticket, Blob),

@@ -328,7 +328,13 @@ impl CoordinatorHost {
     }
 
     fn pass_on_effects(&mut self, router: &mut Router) {
-        for effect in self.coordinator.effects() {
+        // The turn lends the other answers to their sessions, past the publisher.
+        // mutant: publisher_sees_its_reads
+        let effects = match self.publisher.awaits_answers() {
+            true => self.coordinator.effects(),
+            false => self.coordinator.other_effects(),
+        };
+        for effect in effects {
             match effect {
                 coordinator::Effect::Slow { ticket, .. } if Doubts::owns(ticket) => {}
                 coordinator::Effect::Slow { ticket, stages } => {

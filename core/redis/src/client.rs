@@ -28,7 +28,10 @@ use crate::{
         multi::{Block, Exec},
         read_modify_write::{Ending, ReadModifyWrite},
     },
-    commands::{client::ClientsReply, history::feed::Consumer, listing_guard, pubsub::PubSubReply},
+    commands::{
+        async_requests::Number, client::ClientsReply, history::feed::Consumer, listing_guard,
+        pubsub::PubSubReply,
+    },
     error::{Error, Result},
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     plan::{
@@ -174,7 +177,7 @@ impl From<Ending> for Awaited {
 #[derive(Default)]
 pub struct AsyncRequests {
     /// The client's number for each unanswered command, and what it waits for.
-    pub unanswered: Slab<(i64, Awaited)>,
+    pub unanswered: Slab<(Number, Awaited)>,
     /// A request that the node has yet to collect, with its place. No further command is compiled
     /// until it has, since a command's steps may take hundreds of times its bytes.
     pub uncollected: Option<(usize, Request)>,
@@ -220,7 +223,7 @@ impl AsyncRequests {
     }
 
     pub fn memory(&self) -> usize {
-        self.unanswered.capacity() * size_of::<(i64, Awaited)>()
+        self.unanswered.capacity() * size_of::<(Number, Awaited)>()
     }
 }
 

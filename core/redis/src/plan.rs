@@ -109,7 +109,7 @@ impl Plan {
     /// A step is seldom longer than its key's word was, and ten bytes.
     #[inline(always)]
     pub fn first_capacity(arguments: Arguments) -> usize {
-        arguments.size().bytes + 10 * arguments.len()
+        arguments.size().bytes.wrapping_add(arguments.len().wrapping_mul(10))
     }
 
     /// The same, for a node that has said how many bytes of steps it would take.
@@ -125,6 +125,14 @@ impl Plan {
     pub fn clear(&mut self) {
         self.flat.clear();
         (self.position, self.key_bytes, self.comparisons, self.has_lifetime) = (1, 0, 0, false);
+    }
+
+    /// Whether it has no memory of its own, as is usual once its steps have been taken.
+    #[inline(always)]
+    pub fn is_bare(&self) -> bool {
+        // Every field is named, so that a new one cannot be overlooked.
+        matches!(self, Plan { read_phase: None, long_key: None, flat, steps, position: _, key_bytes: _, comparisons: _, room: _, origin: _, has_lifetime: _ }
+            if flat.memory() == 0 && steps.capacity() == 0)
     }
 
     /// Says that so many steps will each have a copy of this key. If those would get the request
@@ -152,8 +160,9 @@ impl Plan {
         self.push(key, op, false)
     }
 
+    #[inline(always)]
     pub fn memory(&self) -> usize {
-        self.flat.memory() + self.steps.capacity() * size_of::<Step>()
+        self.flat.memory().wrapping_add(self.steps.capacity().wrapping_mul(size_of::<Step>()))
     }
 
     /// Adds a step, and says whether the reply needs its output.

@@ -183,6 +183,14 @@ impl ReplyFormat {
         }
     }
 
+    /// Drops it, without a call if it is one of the commonest.
+    #[inline(always)]
+    pub fn discard(self) {
+        if let ReplyFormat::Value | ReplyFormat::Fields | ReplyFormat::Ok = self {
+            std::mem::forget(self);
+        }
+    }
+
     /// Whether its reply is one output as it is.
     #[inline(always)]
     pub fn copies_one_output(&self) -> bool {

@@ -282,8 +282,24 @@ impl Outbox {
         self.await_round(round, batch, 1)
     }
 
+    /// Takes back the messages that were taken from [`Outbox::after_round`] a moment ago, to be given an answer.
+    #[inline]
+    pub fn put_back(
+        &mut self,
+        round: RoundId,
+        batch: BatchId,
+        messages: Outgoing,
+        is_answered: bool,
+    ) {
+        let place = match self.has_confirmed(round) {
+            true => self.eventually(batch),
+            false => self.await_round(round, batch, -isize::from(!is_answered)),
+        };
+        *place = messages;
+    }
+
     #[inline(never)]
-    fn await_round(&mut self, round: RoundId, batch: BatchId, answers: usize) -> &mut Outgoing {
+    fn await_round(&mut self, round: RoundId, batch: BatchId, answers: isize) -> &mut Outgoing {
         self.expedite(batch);
         let batch = batch.max(self.committed);
         let is_alike =
@@ -302,8 +318,8 @@ impl Outbox {
             end += 1;
         }
         let held = &mut self.awaiting_round[end - 1];
-        self.unconfirmed += answers;
-        held.answers += answers;
+        self.unconfirmed = self.unconfirmed.strict_add_signed(answers);
+        held.answers = held.answers.strict_add_signed(answers);
         &mut held.messages
     }
 

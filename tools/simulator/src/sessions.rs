@@ -9,7 +9,7 @@ mod table;
 
 use std::collections::BTreeMap;
 
-use tallyport_model::request::Ticket;
+use tallyport_model::request::{Answer, Snapshot, Ticket};
 use tallyport_redis::Response;
 
 use self::table::Table;
@@ -80,7 +80,13 @@ impl Connections {
         if cluster.history.calls[call].is_contended {
             table.clients.note_contention(ticket);
         }
-        table.clients.respond(ticket, Response::Answer(answer));
+        match &answer {
+            // A server lends most answers to reads.
+            &Answer::Snapshot { at, ref outputs } if !call.is_multiple_of(4) => {
+                table.clients.respond_to_read(ticket, Snapshot { at, outputs: outputs.view() })
+            }
+            _ => table.clients.respond(ticket, Response::Answer(answer)),
+        }
         Some(self.drive(number, cluster, rng))
     }
 

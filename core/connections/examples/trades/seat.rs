@@ -7,6 +7,7 @@ use tallyport_model::{
     GroupId, Instant, NodeId, Timestamp,
     disk::{DiskCompletion, DiskEvent, DiskOp, DiskRequest, Recovered},
     frame::Frame,
+    request::Snapshots,
     rows::{Query, Row},
 };
 use tallyport_node::{AckTable, Config, Effect, Input, IntakeBudget, Surroundings, Tuning, Worker};
@@ -176,6 +177,9 @@ impl Surroundings for Turn<'_> {
                 _ => {}
             }
         }
+    }
+    fn answer_reads(&mut self, snapshots: &Snapshots, _: Instant) {
+        snapshots.iter().for_each(|(ticket, it)| self.clients.respond_to_read(ticket, it));
     }
     fn flush(&mut self, worker: &mut Worker, now: Instant) -> Duration {
         self.spent.drain(..).for_each(|frame| worker.frame_pool().put(frame));

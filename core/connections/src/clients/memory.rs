@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tallyport_model::{
     Threshold, coverage,
     request::{Answer, Outcome, Ticket},
+    step::OutputsRef,
 };
 use tallyport_redis::{Response, limits::BUFFER_BYTES};
 
@@ -50,14 +51,18 @@ impl ClientLoad {
 #[inline(always)]
 pub(super) fn is_small(response: &Response) -> bool {
     match response {
-        Response::Answer(Answer::Snapshot { outputs, .. }) => {
-            outputs.as_bytes().len() <= LEAST_SPOOLED_BYTES.get()
-        }
+        Response::Answer(Answer::Snapshot { outputs, .. }) => is_small_read(outputs.view()),
         Response::Answer(Answer::Final(Outcome::Committed { outputs, .. })) => {
             outputs.as_bytes().len() <= SPARED_COPY_BYTES
         }
         _ => false,
     }
+}
+
+/// The same for the outputs of a read.
+#[inline(always)]
+pub(super) fn is_small_read(outputs: OutputsRef) -> bool {
+    outputs.as_bytes().len() <= LEAST_SPOOLED_BYTES.get()
 }
 
 impl<S: Stream> Clients<S> {

@@ -9,7 +9,7 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     protocol::{Confirmation, LeaderAck, ReadPass, RequestId},
     read_batch::Member,
-    records::{self, Ack, AckRequest, BatchDone, Held, List, Outgoing, ReadDone, ToCoordinatorRef},
+    records::{self, Ack, AckRequest, BatchDone, List, Outgoing, ReadDone, ToCoordinatorRef},
     step::{Lifetimes, OutputsRef, StepsRef, Traits},
 };
 
@@ -97,7 +97,7 @@ impl Coordinator {
         let outgoing = &mut self.context.outgoing;
         self.batches.drain(|batch| {
             if let Some(to) = batch.to.filter(|_| !batch.members.is_empty()) {
-                let (members, steps) = (List::of(&batch.members), batch.steps.view());
+                let (members, steps) = (List::of(&batch.members), batch.steps());
                 let confirmation = batch.confirmation;
                 outgoing.push(to, &records::ReadBatch { request_id, confirmation, members, steps });
             }
@@ -185,16 +185,17 @@ impl Coordinator {
     pub(super) fn receive_batch(
         &mut self,
         shard: GroupId,
-        reply: &BatchDone,
+        done: &BatchDone,
         pressure: Pressure,
         clock: &mut Clock,
     ) {
-        let (Some(wave), now) = (self.wave_named(reply.request_id), clock.now()) else { return };
+        let (&BatchDone { outputs: mut rest, terms: ref reply }, now) = (done, clock.now());
+        let Some(wave) = self.wave_named(reply.request_id) else { return };
         let sent = &self.waves.sent[wave];
         let verdict = sent.judge(shard, reply.required_ack);
         // mutant: batch_ack
         if verdict != Verdict::Confirmed {
-            let reply = ToCoordinatorRef::BatchDone(*reply);
+            let reply = ToCoordinatorRef::BatchDone(*done);
             return self.set_aside((wave, shard), verdict, &reply, pressure, clock);
         }
         let micros = micros_since(sent.sent.at, now);
@@ -207,13 +208,10 @@ impl Coordinator {
         // mutant: batch_lifetimes
         let lifetimes = Lifetimes { soonest: None, expired: reply.expired };
         let one = Replies { count: 1, permits: 1, pressure, micros, was_locked: false };
-        let (mut rest, mut cold) = (reply.outputs, 0);
+        let mut cold = 0;
         self.waves.enter(wave);
         for Member { number, steps, .. } in reply.members.iter() {
-            let is_last = usize::from(steps) == rest.len();
-            let outputs =
-                if is_last { std::mem::take(&mut rest) } else { rest.take_first(steps.into()) };
-            let reading = (reply.request_id.issued_at, lifetimes, outputs);
+            let reading = (reply.request_id.issued_at, lifetimes, rest.take_first(steps.into()));
             match self.give_to_seat((wave, number), shard, reading, now) {
                 Some(Class::Cold) => cold += 1,
                 class => self.give_to_other((wave, number), (class, shard), reading, one, clock),
@@ -374,16 +372,21 @@ impl Coordinator {
             coverage::reached("a follower does not confirm a read's leader");
             return self.ask_again(wave, shard, &self.members_in(wave, reply), clock);
         }
-        let (wave, now) = (&mut self.waves.sent[wave], clock.now());
-        let until = Some(now + MIN_ACK_TIMEOUT.max(now - wave.sent.at));
-        wave.held.push(HeldReply { shard, pressure, reply: Held::of(reply), until });
+        let (reply, now) = (self.waves.copy(reply), clock.now());
+        let wave = &mut self.waves.sent[wave];
+        let follower = wave.follower(shard).expect("its answer is pending").node;
+        let patience = now.0.saturating_sub(wave.sent.at.0).max(MIN_ACK_TIMEOUT.as_nanos() as u64);
+        let until = Some(Instant(now.0 + patience));
+        wave.held.push(HeldReply { shard, follower, pressure, reply, until });
     }
 
     /// The numbers of the members that a reply is for.
     #[cold]
     fn members_in(&self, wave: usize, reply: &ToCoordinatorRef) -> Vec<u16> {
         match reply {
-            ToCoordinatorRef::BatchDone(it) => it.members.iter().map(|it| it.number).collect(),
+            ToCoordinatorRef::BatchDone(it) => {
+                it.terms.members.iter().map(|it| it.number).collect()
+            }
             ToCoordinatorRef::ReadDone(it) => {
                 Vec::from_iter(it.request_id.member_of(self.waves.sent[wave].request_id))
             }
@@ -433,7 +436,7 @@ impl Coordinator {
     fn take_held_replies(&mut self, index: usize, node: NodeId, clock: &mut Clock) {
         self.waves.enter(index);
         while let wave = &mut self.waves.sent[index]
-            && let Some(place) = wave.first_held_for(node)
+            && let Some(place) = wave.held.iter().position(|it| it.follower == node)
         {
             let HeldReply { shard, pressure, reply, .. } = wave.held.swap_remove(place);
             match reply.to_coordinator() {
@@ -445,6 +448,7 @@ impl Coordinator {
                 }
                 _ => unreachable!("only the replies to reads are held"),
             }
+            self.waves.keep(reply);
         }
         self.waves.leave(index, &mut self.context.ids);
     }
@@ -472,7 +476,7 @@ impl Coordinator {
     }
 }
 
-/// Whether a read is small, and only returns strings, hashes and parts of them.
+/// Whether a read is small, and each of its steps only returns some of its key's contents.
 #[inline]
 pub(super) fn is_batchable(steps: StepsRef) -> bool {
     !steps.has(Traits::NOT_SIMPLE_READ)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, NodeId, Pressure, coverage, prefetch,
     protocol::{Attempt, ToCoordinator, ToShard},
-    records::{BatchDone, Decided, Prepared, ToCoordinatorRef},
+    records::{BatchDone, BatchTerms, Decided, Prepared, ToCoordinatorRef},
 };
 
 use super::{Call, Coordinator};
@@ -214,7 +214,10 @@ impl Coordinator {
                     write.parts.prefetch();
                 }
             }
-            ToCoordinatorRef::BatchDone(BatchDone { request_id, members, .. }) => {
+            ToCoordinatorRef::BatchDone(BatchDone {
+                terms: BatchTerms { request_id, members, .. },
+                ..
+            }) => {
                 if let Some(Owner::Wave(wave)) = self.context.ids.owner(request_id) {
                     let seats = &self.waves.sent[wave as usize].seats;
                     members

@@ -9,7 +9,7 @@ use tallyport_model::{
     GroupId, Instant, Slot, Timestamp, coverage,
     cpu_cost::CpuCost,
     protocol::RequestId,
-    request::Ticket,
+    request::{Answer, Ticket},
     request_stage::{RequestStage, StageTimer},
     step::{Lifetimes, OutputsRef, Steps},
 };
@@ -149,47 +149,59 @@ impl Coordinator {
         let (sent_at, seat) = (sent.sent.at, sent.seats.get_mut(usize::from(number))?);
         let Seat::Read(read) = seat else { return None };
         let SeatedRead { ticket, submitted, class, has_worker_permit, waited_micros, .. } = *read;
-        let (outputs, spread) = match &mut read.spread {
-            None if read.shard == shard && read.steps.len() == outputs.len() => {
-                (outputs.to_outputs(), None)
-            }
+        let count = read.steps.len();
+        let spread = match &mut read.spread {
+            None if read.shard == shard && count == outputs.len() => None,
             None => return None,
             Some(spread) => {
                 spread.accept(shard, outputs).then(|| spread.lifetimes.merge(lifetimes))?;
                 if !spread.is_whole() {
                     return Some(class);
                 }
-                (spread.outputs(), read.spread.take())
+                read.spread.take()
             }
         };
         *seat = Seat::Empty;
         self.waves.unseat(wave);
-        if let Some(spread) = spread {
-            self.keep_spread(spread);
-        }
         let age = micros_since(submitted, now);
-        if age >= self.slow_micros {
-            self.report_slow_seat(ticket, waited_micros, sent_at, now);
-        }
         if has_worker_permit {
             let micros = micros_since(sent_at, now);
             self.admission.complete(GateId::Worker, (1, 1), micros, &self.context.tuning, now);
         }
-        self.context.answer_read(ticket, at, outputs, age);
+        self.context.count_read(count, age);
+        let bytes = spread.as_ref().map_or(outputs.as_bytes().len(), |spread| spread.bytes());
+        let snapshots = &mut self.context.snapshots;
+        match &spread {
+            _ if age >= self.slow_micros || !snapshots.has_room(bytes) => {
+                let outputs =
+                    spread.as_ref().map_or_else(|| outputs.to_outputs(), |it| it.outputs());
+                let slow = (age >= self.slow_micros).then_some((waited_micros, sent_at));
+                self.answer_by_effect(ticket, Answer::Snapshot { at, outputs }, slow, now);
+            }
+            None => snapshots.push((ticket, at), count, |to| to.extend(outputs.as_bytes())),
+            Some(spread) => snapshots.push((ticket, at), count, |to| spread.append_outputs(to)),
+        }
+        if let Some(spread) = spread {
+            self.keep_spread(spread);
+        }
         Some(class)
     }
 
-    #[cold]
-    fn report_slow_seat(
+    /// If the read was `slow`, that says for how long it waited and when it was sent.
+    #[inline(never)]
+    fn answer_by_effect(
         &mut self,
         ticket: Ticket,
-        waited_micros: u32,
-        sent_at: Instant,
+        answer: Answer,
+        slow: Option<(u32, Instant)>,
         now: Instant,
     ) {
-        let mut stages = StageTimer::start(RequestStage::Read, sent_at).times_until(now);
-        stages.add(RequestStage::Admission, Duration::from_micros(waited_micros.into()));
-        self.context.effects.push(Effect::Slow { ticket, stages });
+        if let Some((waited_micros, sent_at)) = slow {
+            let mut stages = StageTimer::start(RequestStage::Read, sent_at).times_until(now);
+            stages.add(RequestStage::Admission, Duration::from_micros(waited_micros.into()));
+            self.context.effects.push(Effect::Slow { ticket, stages });
+        }
+        self.context.effects.push(Effect::Answer { ticket, answer, committed_at: Timestamp(0) });
     }
 
     /// A shard has spoken of this request by itself. If it is a read in a seat, it needs a call.

@@ -31,8 +31,7 @@ pub(super) struct Followers {
 }
 
 impl Routes {
-    /// There is none if the leader is on this node, since its own round is then as quick, and is
-    /// shared by all of the node's coordinators. It also says whether the follower is on this node.
+    /// If there is none, the leader makes a round. It also says whether the follower is on this node.
     #[inline(always)]
     pub fn follower_to_ask(&mut self, shard: GroupId, now: Instant) -> Option<(NodeId, bool)> {
         let route = &self.routes[usize::from(shard.0)];
@@ -78,11 +77,14 @@ impl Routes {
         let is_local = |node| directory.is_local(node);
         let mut nodes = self.replicas(shard);
         // The leader and one follower are no majority of five.
-        if is_local(leader) || nodes.len() >= 5 {
+        // Among more nodes, the shards that this one leads have so many followers that their rounds take fewer messages.
+        if nodes.len() >= 5 || is_local(leader) && directory.nodes() > nodes.len() {
             return [None; 2];
         }
         nodes.retain(|&node| node != leader);
         nodes.sort_by_key(|&node| (!is_local(node), node < leader, node));
+        // A leader on this node falls back on its own round, which it needs anyway if its keys have lifetimes.
+        nodes.truncate(if is_local(leader) { 1 } else { 2 });
         [0, 1].map(|place| nodes.get(place).map(|&node| (node, is_local(node))))
     }
 }

@@ -4,7 +4,7 @@ use tallyport_model::{
     Address, GroupId, NodeId, TimeLeft,
     protocol::Confirmation,
     read_batch::Member,
-    step::{StepRef, Steps, StepsRef},
+    step::{StepRef, StepsRef, Summary},
 };
 
 use crate::limits::{MAX_SPARE_BATCH_BYTES, MAX_SPARE_BATCHES};
@@ -23,14 +23,15 @@ pub struct Batch {
     pub to: Option<Address>,
     pub confirmation: Confirmation,
     pub members: Vec<Member>,
-    pub steps: Steps,
+    /// Their flat steps, which the leader sums up for itself.
+    steps: Vec<u8>,
 }
 
 impl Batch {
     #[inline(always)]
     pub fn push(&mut self, number: u16, steps: StepsRef, is_alone: bool, time_left: TimeLeft) {
         self.members.push(Member { number, steps: steps.len() as u8, is_alone, time_left });
-        self.steps.append(steps);
+        self.steps.extend_from_slice(steps.as_bytes());
     }
 
     /// Adds one step of a read that has other shards too.
@@ -40,7 +41,13 @@ impl Batch {
             Some(member) => member.steps += 1,
             None => self.members.push(Member { number, steps: 1, is_alone: false, time_left }),
         }
-        self.steps.push_ref(step);
+        self.steps.extend_from_slice(step.as_bytes());
+    }
+
+    /// Its steps, only to be encoded.
+    #[inline(always)]
+    pub fn steps(&self) -> StepsRef<'_> {
+        StepsRef::from_parts(&self.steps, Summary::default())
     }
 }
 
@@ -77,8 +84,8 @@ impl Batches {
             send(batch);
             batch.members.clear();
             batch.steps.clear();
-            if batch.steps.memory() > MAX_SPARE_BATCH_BYTES {
-                batch.steps = Steps::new();
+            if batch.steps.capacity() > MAX_SPARE_BATCH_BYTES {
+                batch.steps = Vec::new();
             }
         }
         self.all.truncate(MAX_SPARE_BATCHES);

@@ -16,7 +16,7 @@ pub struct Spread {
     /// What those that have answered have seen of expiry.
     pub lifetimes: Lifetimes,
     /// The outputs in the order of their coming, and where each step's begins and ends.
-    outputs: Outputs,
+    outputs: Vec<u8>,
     spans: [(u32, u32); MAX_SPREAD_STEPS],
 }
 
@@ -40,8 +40,8 @@ impl Spread {
     #[inline]
     pub fn clear(&mut self) {
         (self.len, self.awaited, self.firsts, self.lifetimes) = Default::default();
-        match self.outputs.memory() > MAX_SPARE_OUTPUT_BYTES {
-            true => self.outputs = Outputs::new(),
+        match self.outputs.capacity() > MAX_SPARE_OUTPUT_BYTES {
+            true => self.outputs = Vec::new(),
             false => self.outputs.clear(),
         }
     }
@@ -50,7 +50,7 @@ impl Spread {
     #[inline]
     pub fn push(&mut self, shard: GroupId) {
         let bit = 1 << self.len;
-        self.firsts |= if self.shards().contains(&shard) { 0 } else { bit };
+        self.firsts |= if self.steps_on(shard) == 0 { bit } else { 0 };
         self.shards[usize::from(self.len)] = shard;
         (self.len, self.awaited) = (self.len + 1, self.awaited | bit);
     }
@@ -69,7 +69,10 @@ impl Spread {
 
     #[inline]
     fn steps_on(&self, shard: GroupId) -> u16 {
-        self.shards().iter().rev().fold(0, |bits, &it| bits << 1 | u16::from(it == shard))
+        // With a fixed length, all are compared at once.
+        let bit = |step: usize| if self.shards[step] == shard { 1 << step } else { 0 };
+        (0..MAX_SPREAD_STEPS).map(bit).fold(0, |bits, bit| bits | bit)
+            & ((1u32 << self.len) - 1) as u16
     }
 
     /// Takes a shard's outputs, unless they are not the ones that are awaited.
@@ -81,10 +84,11 @@ impl Spread {
             return false;
         }
         self.awaited &= !steps;
+        let mut start = self.outputs.len() as u32;
+        self.outputs.extend_from_slice(outputs.as_bytes());
         for step in ones(steps) {
-            let start = self.outputs.as_bytes().len() as u32;
-            self.outputs.append(if outputs.len() == 1 { outputs } else { outputs.take_first(1) });
-            self.spans[step] = (start, self.outputs.as_bytes().len() as u32);
+            let end = start + outputs.take_first(1).as_bytes().len() as u32;
+            self.spans[step] = (std::mem::replace(&mut start, end), end);
         }
         true
     }
@@ -94,8 +98,21 @@ impl Spread {
         self.awaited == 0
     }
 
-    /// The outputs of all of its steps, in their order.
+    /// The size of the outputs so far.
     #[inline]
+    pub fn bytes(&self) -> usize {
+        self.outputs.len()
+    }
+
+    /// Appends the flat outputs of all of its steps, in their order.
+    #[inline(never)]
+    pub fn append_outputs(&self, to: &mut Vec<u8>) {
+        for &(start, end) in &self.spans[..usize::from(self.len)] {
+            to.extend_from_slice(&self.outputs[start as usize..end as usize]);
+        }
+    }
+
+    /// A copy of those.
     pub fn outputs(&self) -> Outputs {
         self.outputs_of(u16::MAX >> (u16::BITS - u32::from(self.len)))
     }
@@ -106,9 +123,9 @@ impl Spread {
         (steps & self.awaited == 0).then(|| self.outputs_of(steps))
     }
 
-    #[inline]
+    #[inline(never)]
     fn outputs_of(&self, steps: u16) -> Outputs {
-        let bytes = self.outputs.as_bytes();
+        let bytes = &self.outputs;
         let mut all = Outputs::with_capacity(bytes.len());
         for (start, end) in ones(steps).map(|step| self.spans[step]) {
             all.append(OutputsRef::from_parts(&bytes[start as usize..end as usize], 1));

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     TimeLeft,
+    collections::Access,
     protocol::{LeaderAck, RequestId},
-    step::{Op, Outputs, Step, UnixMillis},
+    step::{Op, Outputs, ReadOp, Step, UnixMillis},
 };
 
 /// A member's number goes in these bits of the random part of its batch's ID.
@@ -59,13 +60,25 @@ impl RequestId {
 }
 
 impl Step {
-    /// Whether it only returns a string, a hash or a part of one, and so may be read in a batch.
+    /// Whether it only returns some of one key's contents, and so may be read in a batch.
     #[inline]
     pub fn is_simple_read(&self) -> bool {
-        self.answered
-            && matches!(
-                self.op,
-                Op::Get { .. } | Op::GetIfString | Op::Exists { .. } | Op::Count | Op::Fields
-            )
+        self.answered && self.op.is_simple_read()
+    }
+}
+
+impl Op {
+    /// See [`Step::is_simple_read`].
+    pub(crate) fn is_simple_read(&self) -> bool {
+        use ReadOp::{Cardinality, Expiry, IsMember, Kind, Length, Members, Substring};
+        match self {
+            Op::Get { .. } | Op::GetIfString | Op::Exists { .. } | Op::Count | Op::Fields => true,
+            Op::ReadOp(look) => matches!(
+                look,
+                Kind | Expiry | IsMember(_) | Cardinality | Members | Length | Substring { .. }
+            ),
+            Op::Collection(op) => op.access() == Access::Read,
+            _ => false,
+        }
     }
 }

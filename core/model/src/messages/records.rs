@@ -20,7 +20,7 @@ use self::room::Room;
 pub use self::{
     field::{List, Names},
     hot::*,
-    outgoing::{Outgoing, Recipient},
+    outgoing::{OpenBatch, Outgoing, Recipient},
     raft::{BodyRef, KnownRef, RaftRef},
 };
 use crate::{
@@ -306,6 +306,18 @@ impl Held {
         let mut bytes = Vec::with_capacity(256);
         message.write(Endpoint::Agent, Endpoint::Agent, &mut bytes);
         Held(bytes)
+    }
+
+    /// Makes it another message, in the same buffer.
+    #[inline]
+    pub fn refill(&mut self, message: &impl Encode) {
+        self.0.clear();
+        message.write(Endpoint::Agent, Endpoint::Agent, &mut self.0);
+    }
+
+    /// The bytes that its buffer holds on to.
+    pub fn memory(&self) -> usize {
+        self.0.capacity()
     }
 
     /// The record, whose addresses mean nothing.

@@ -3,9 +3,13 @@
 pub use crate::txn::receipt::{
     IdempotencyKey, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes,
 };
+mod snapshots;
 mod ties;
 
-pub use self::ties::Ties;
+pub use self::{
+    snapshots::{Snapshot, Snapshots},
+    ties::Ties,
+};
 use crate::{
     Blob, ClusterId, GroupId, Instant, SlotMap, Timestamp,
     control::{ControlRequest, ControlResponse, Pin},

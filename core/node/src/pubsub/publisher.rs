@@ -246,6 +246,12 @@ impl Publisher {
         self.startable.pop_front()
     }
 
+    /// Whether any of the coordinator's answers may be its business.
+    #[inline]
+    pub fn awaits_answers(&self) -> bool {
+        !self.uncommitted.is_empty() || !self.doubts.is_empty()
+    }
+
     /// Passes on an answer of the coordinator's, after any messages that were waiting for it. Only a commit
     /// needs its timestamp.
     #[inline]

@@ -10,6 +10,7 @@ use std::{time::Duration, vec::Drain};
 use tallyport_model::{
     GroupId, Instant, Timestamp,
     health::NodeMetrics,
+    request::Snapshots,
     rows::{Query, Row},
 };
 
@@ -51,6 +52,12 @@ pub trait Surroundings {
 
     /// Does what the worker asks, in order, or else keeps it for the [flush](Surroundings::flush).
     fn carry_out(&mut self, effects: Drain<Effect>, now: Instant);
+
+    /// Takes the answers to simple reads. A driver that has no use for borrowed ones gets them as effects.
+    fn answer_reads(&mut self, snapshots: &Snapshots, now: Instant) {
+        let answers = snapshots.iter().map(|(ticket, it)| Effect::Answer(ticket, it.to_answer()));
+        self.carry_out(Vec::from_iter(answers).drain(..), now);
+    }
 
     /// Sends all of the turn's output. Returns how long the turn has taken, which is how long the next
     /// turn's inputs have had to wait.
@@ -104,6 +111,11 @@ impl Worker {
             self.ctx.router.clock.set_wall_after_input(outside.clocks().1);
             self.run_parts(now, &mut |group, query| outside.try_load(group, query));
             outside.carry_out(self.effects(), now);
+            let snapshots = self.ctx.coordinator_host.coordinator.snapshots();
+            if !snapshots.is_empty() {
+                outside.answer_reads(snapshots, now);
+                snapshots.clear();
+            }
             if !outside.take_calls(self, now) {
                 break;
             }

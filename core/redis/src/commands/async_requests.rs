@@ -5,7 +5,7 @@
 //! one reply, `[n, reply]`, and is ordered against the others only as if it had a connection of its
 //! own. Any other command waits until they have all been answered.
 
-use std::mem::take;
+use std::mem::{ManuallyDrop, take};
 
 use tallyport_model::request::Request;
 
@@ -14,7 +14,7 @@ use super::{
     txn_clauses,
 };
 use crate::{
-    api::{Call, Response},
+    api::Call,
     client::{Awaited, Client},
     error::{Error, Result},
     plan::Plan,
@@ -24,10 +24,33 @@ use crate::{
 
 const UNFIT: &str = "ERR this command cannot be ASYNC";
 
+/// The client's number for a command. A short one is sent back as it was spelt, and is never worked out.
+#[derive(Clone, Copy)]
+pub enum Number {
+    Digits { word: u64, count: u8 },
+    Any(i64),
+}
+
+impl Number {
+    #[inline(always)]
+    fn of(text: &[u8]) -> Option<Number> {
+        match tallyport_model::short_digits(text) {
+            Some(word) => Some(Number::Digits { word, count: text.len() as u8 }),
+            None => tallyport_model::integer(text).map(Number::Any),
+        }
+    }
+}
+
+impl From<i64> for Number {
+    fn from(number: i64) -> Number {
+        Number::Any(number)
+    }
+}
+
 pub fn begin(table: &CommandTable, client: &mut Client, arguments: Arguments) -> Result {
     let number = integer(&arguments[0])?;
     let charged = client.access.charge(client.now);
-    match charged.and_then(|()| start(table, client, number, arguments.skip(1))) {
+    match charged.and_then(|()| start(table, client, number.into(), arguments.skip(1))) {
         Ok((place, request)) => {
             if client.modes.are_in_use() {
                 client.defer_modes(place, &request);
@@ -42,24 +65,39 @@ pub fn begin(table: &CommandTable, client: &mut Client, arguments: Arguments) ->
 
 /// Answers the `ASYNC` command that has this number with an error.
 pub fn refuse(client: &mut Client, number: i64, error: Error) {
-    head_reply(client, number);
+    head_reply(client, number.into());
     client.replies.error(error);
 }
 
 /// Answers it `OVERLOADED`.
 pub fn refuse_as_overloaded(client: &mut Client, number: i64) {
-    head_reply(client, number);
+    head_reply(client, number.into());
     client.replies.refusal(OVERLOADED);
     client.replies.drop_muted();
 }
 
 /// If these words are `ASYNC`, a number and a command that has arguments, returns the last two.
 #[inline(always)]
-pub fn split(mut words: Arguments) -> Option<(i64, Arguments)> {
+pub fn split(words: Arguments) -> Option<(i64, Arguments)> {
+    split_by(words, tallyport_model::integer)
+}
+
+/// The same for a command that is about to start.
+#[inline(always)]
+pub fn split_to_start(words: Arguments) -> Option<(Number, Arguments)> {
+    split_by(
+        words,
+        #[inline(always)]
+        |text| Number::of(text),
+    )
+}
+
+#[inline(always)]
+fn split_by<T>(mut words: Arguments, read: impl Fn(&[u8]) -> Option<T>) -> Option<(T, Arguments)> {
     if words.len() <= 3 || !is_name(words.take_first()?) {
         return None;
     }
-    Some((tallyport_model::integer(words.take_first()?)?, words))
+    Some((read(words.take_first()?)?, words))
 }
 
 /// Whether a word is `ASYNC`.
@@ -89,14 +127,18 @@ pub fn would_be_refused(
     refuses(&keys, is_read)
 }
 
-/// Replies to the command that has this place.
+/// Has `reply` answer the command that has this place.
 #[inline(always)]
-pub fn finish(client: &mut Client, place: usize, response: &mut Response) {
+pub fn finish(
+    client: &mut Client,
+    place: usize,
+    reply: impl FnOnce(&mut Client, Awaited) -> Result,
+) {
     let (number, awaited) = client.async_requests.unanswered.remove(place);
     let unsent = client.replies.unsent().len();
     head_reply(client, number);
     let before = client.replies.unsent().len();
-    match client.resume_in_place(awaited, response) {
+    match reply(client, awaited) {
         Ok(()) => client.async_requests.note_reply(client.replies.unsent().len() - before),
         Err(error) => client.replies.error(error),
     }
@@ -109,12 +151,17 @@ pub fn finish(client: &mut Client, place: usize, response: &mut Response) {
 pub fn start(
     table: &CommandTable,
     client: &mut Client,
-    number: i64,
+    number: Number,
     words: Arguments,
 ) -> Result<(usize, Request)> {
     let (command, arguments) = (table.resolve(words)?, words.skip(1));
-    let mut plan = Plan::within(client.room_for_steps, arguments);
-    let (mut request, awaited) = compile(client, command, arguments, &mut plan)?;
+    // Dropping a plan takes a call, which a bare one is spared.
+    let mut plan = ManuallyDrop::new(Plan::within(client.room_for_steps, arguments));
+    let compiled = compile(client, command, arguments, &mut plan);
+    if !plan.is_bare() {
+        drop(take(&mut *plan));
+    }
+    let (mut request, awaited) = compiled?;
     if !client.needs_no_authorizing(&request) {
         let Call::Request(allowed) = client.authorize(Call::Request(request))? else {
             unreachable!("a request stays one")
@@ -160,7 +207,12 @@ pub fn compile(
 }
 
 #[inline(always)]
-fn head_reply(client: &mut Client, number: i64) {
-    client.replies.array(2);
-    client.replies.integer(number);
+fn head_reply(client: &mut Client, number: Number) {
+    match number {
+        Number::Digits { word, count } => client.replies.pair_with_digits(word, count),
+        Number::Any(number) => {
+            client.replies.array(2);
+            client.replies.integer(number);
+        }
+    }
 }

@@ -253,6 +253,17 @@ impl Replies {
         self.number(b':', integer as usize);
     }
 
+    /// Begins an array of two, of which the first is the integer that has so many digits in this word.
+    #[inline(always)]
+    pub fn pair_with_digits(&mut self, word: u64, count: u8) {
+        let (count, start) = (usize::from(count.min(8)), self.buffer.len());
+        let mut head = *b"*2\r\n:...........";
+        head[5..13].copy_from_slice(&word.to_le_bytes());
+        self.buffer.extend_from_slice(&head);
+        self.buffer.truncate(start.wrapping_add(count + 7));
+        *self.buffer.last_chunk_mut().expect("it has just been written") = *b"\r\n";
+    }
+
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
         self.put_bulk(bytes.as_ref());
     }

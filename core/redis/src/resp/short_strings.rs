@@ -10,6 +10,9 @@ const SHORT: usize = 16;
 pub const PIECE_BYTES: usize = 1024;
 /// What the writing of one string may touch.
 const REACH: usize = 8 + LONG + 2;
+/// What the reading of a short name and its value may touch, and what their writing may.
+const PAIR: usize = 2 + SHORT + LONG;
+const PAIR_REACH: usize = 8 + SHORT + REACH;
 
 /// For each length, the line break that ends the string before, the head of the next, and last the size of both.
 const HEADS: [[u8; 8]; LONG + 1] = {
@@ -30,6 +33,12 @@ const HEADS: [[u8; 8]; LONG + 1] = {
 #[inline(always)]
 pub fn write(packed: &mut &[u8], piece: &mut [u8; PIECE_BYTES]) -> usize {
     let (mut rest, mut end) = (*packed, 0);
+    while let Some(pair) = rest.first_chunk()
+        && let Some(to) = piece.get_mut(end..).and_then(<[u8]>::first_chunk_mut)
+        && let Some((read, written)) = write_pair(pair, to)
+    {
+        (rest, end) = (&rest[read..], end.wrapping_add(written));
+    }
     while let Some([length, text @ ..]) = rest.first_chunk::<{ 1 + LONG }>()
         && let length @ ..=LONG = usize::from(*length)
         && end <= PIECE_BYTES - REACH
@@ -46,6 +55,22 @@ pub fn write(packed: &mut &[u8], piece: &mut [u8; PIECE_BYTES]) -> usize {
     piece[end..end + 2].copy_from_slice(b"\r\n");
     *packed = rest;
     end
+}
+
+/// Moves the first two strings, if the first is short and neither is long. Returns how many bytes it has read
+/// and written. Both windows have fixed sizes, so no index needs a check.
+#[inline(always)]
+fn write_pair(pair: &[u8; PAIR], to: &mut [u8; PAIR_REACH]) -> Option<(usize, usize)> {
+    let name @ ..=SHORT = usize::from(pair[0]) else { return None };
+    let value @ ..=LONG = usize::from(pair[1 + name]) else { return None };
+    to[..8].copy_from_slice(&HEADS[name]);
+    let name_at = 6 + usize::from(name >= 10);
+    to[name_at..name_at + SHORT].copy_from_slice(&pair[1..1 + SHORT]);
+    let head_at = name_at + name;
+    to[head_at..head_at + 8].copy_from_slice(&HEADS[value]);
+    let value_at = head_at + 6 + usize::from(value >= 10);
+    to[value_at..value_at + LONG].copy_from_slice(&pair[2 + name..2 + name + LONG]);
+    Some((2 + name + value, value_at + value))
 }
 
 /// The digits of a number that is positive and has up to eight, and how many they are.

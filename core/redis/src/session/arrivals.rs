@@ -160,19 +160,21 @@ impl Arrivals {
     /// Takes the time of a poll, and whether the client has left its replies untaken since the last.
     /// That is no fault of its commands. But a large reply or a burst of refusals fills any socket for an
     /// instant, and waits would add up if that gave them their time again. So brief stalls count only
-    /// once they make a moment together, and not at all behind a failure.
+    /// once they make a moment together, and not at all behind a failure. Returns whether this one counts.
     #[inline]
-    pub fn note_poll(&mut self, is_client_stalled: bool, now: Instant) {
+    pub fn note_poll(&mut self, is_client_stalled: bool, now: Instant) -> bool {
         let polled_at = std::mem::replace(&mut self.polled_at, now);
         if !is_client_stalled {
             self.unstalled_at = now;
-            return;
+            return false;
         }
         let stall = now - self.unstalled_at;
         self.stalled_for += now - polled_at;
-        if stall >= MOMENT || self.stalled_for >= MOMENT && !self.is_failing() {
+        let counts = stall >= MOMENT || self.stalled_for >= MOMENT && !self.is_failing();
+        if counts {
             (self.floor, self.stalled_for) = (now, Duration::ZERO);
         }
+        counts
     }
 
     /// Whether the pipeline has had a failure, and no whole run of successes since.

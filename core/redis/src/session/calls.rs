@@ -5,7 +5,7 @@ use std::mem::take;
 use tallyport_model::{
     Instant, coverage,
     history::HistoryRequest,
-    request::{Answer, Request},
+    request::{Answer, Request, Snapshot},
 };
 
 use super::{
@@ -145,9 +145,13 @@ impl Session {
             let is_all_seen = self.needs_input() && self.client.awaited.is_none();
             self.arrivals.note_served(count, is_far_ahead, is_all_seen, now);
         }
-        self.arrivals.note_poll(self.is_client_stalled, now);
+        let is_long_stall = self.arrivals.note_poll(self.is_client_stalled, now);
         if self.is_client_stalled {
-            self.overload.excuse();
+            // An overload's own refusals fill the socket for instants.
+            // mutant: brief_stall_is_no_excuse
+            if is_long_stall || !self.overload.is_falling_behind() {
+                self.overload.excuse();
+            }
             self.is_time_fresh = false;
             self.is_client_stalled = self.is_output_full();
             if !self.is_client_stalled {
@@ -300,7 +304,22 @@ impl Session {
     #[inline(always)]
     fn finish_async(&mut self, place: usize, response: &mut Response) {
         self.held.served += 1;
-        async_requests::finish(&mut self.client, place, response);
+        async_requests::finish(&mut self.client, place, |it, awaited| {
+            it.resume_in_place(awaited, response)
+        });
+    }
+
+    /// As [`Session::respond`], for a read whose outputs are borrowed. Most go straight to the output.
+    #[inline(never)]
+    pub fn respond_to_read(&mut self, id: CallId, snapshot: Snapshot) {
+        let (unsent, client) = (self.client.replies.unsent().len(), &mut self.client);
+        if let Caller::Async(place) = id.0 {
+            self.held.served += 1;
+            async_requests::finish(client, place, |it, awaited| it.resume_read(awaited, snapshot));
+        } else if !self.pipeline.finish_read(client, id.0, snapshot) {
+            return self.respond_in_order(id, Response::Answer(snapshot.to_answer()));
+        }
+        self.note_response(true, unsent);
     }
 
     /// So many bytes of the output were unsent before it came.

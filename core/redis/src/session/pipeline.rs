@@ -25,7 +25,7 @@ use std::{
 
 use tallyport_model::{
     Instant, coverage,
-    request::{Answer, Request},
+    request::{Answer, Request, Snapshot},
     step::{StepsRef, UnixMillis},
 };
 
@@ -36,7 +36,7 @@ use self::{
 };
 pub use self::{batch::has_succeeded, entry::Source};
 use crate::{
-    api::{Call, Moment, Response, Sequence},
+    api::{Call, Caller, Moment, Response, Sequence},
     client::{Awaited, Client, read_modify_write::ReadModifyWrite},
     limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH, PROMPT_RUN},
     resp::Replies,
@@ -279,6 +279,29 @@ impl Pipeline {
             client.async_requests.note_reply(bytes);
         }
         self.tidy();
+    }
+
+    /// Answers a queued read or a batch of them from borrowed outputs, unless anything about that is
+    /// unusual. Says whether it has.
+    #[inline(never)]
+    pub fn finish_read(&mut self, client: &mut Client, caller: Caller, snapshot: Snapshot) -> bool {
+        match caller {
+            // A script may go on to a further request.
+            _ if self.timed > 0 => return false,
+            Caller::Queued(sequence) => {
+                self.in_flight -= 1;
+                let reply = |client: &mut Client, awaited| client.resume_read(awaited, snapshot);
+                if let Some(bytes) = self.answer_by(client, sequence, reply) {
+                    client.async_requests.note_reply(bytes);
+                }
+            }
+            Caller::Batch if self.is_plain_success(snapshot.outputs) => {
+                self.finish_reads(client, snapshot)
+            }
+            _ => return false,
+        }
+        self.tidy();
+        true
     }
 
     pub fn source(&self, sequence: Sequence) -> Source {

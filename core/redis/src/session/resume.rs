@@ -1,7 +1,7 @@
 //! How the node's response to a call becomes the reply that was waiting for it.
 
 use tallyport_model::{
-    request::{Answer, Outcome},
+    request::{Answer, Outcome, Snapshot},
     step::{OutputsRef, Reason},
 };
 
@@ -51,6 +51,19 @@ impl Client {
             (awaited, _) => {
                 self.resume_otherwise(awaited, std::mem::replace(response, Response::Done))
             }
+        }
+    }
+
+    /// The same for the answer to a read, which is copied only if it is for an unusual command.
+    #[inline(always)]
+    pub fn resume_read(&mut self, awaited: Awaited, snapshot: Snapshot) -> Result {
+        match awaited {
+            Awaited::Single(format) => {
+                let result = reply_from(&format, snapshot.outputs, &mut self.replies);
+                format.discard();
+                result
+            }
+            awaited => self.resume_otherwise(awaited, Response::Answer(snapshot.to_answer())),
         }
     }
 

@@ -196,7 +196,7 @@ impl Session {
         }
         let received = self.arrivals.received();
         let (words, following) = self.parser.peek_command()?;
-        let (bytes, (number, words)) = (words.size().bytes, async_requests::split(words)?);
+        let (bytes, (number, words)) = (words.size().bytes, async_requests::split_to_start(words)?);
         let end = received.wrapping_sub(following as u64);
         // mutant: run_outlasts_its_read
         if end > run.end || !is_small(words) {

@@ -1,4 +1,8 @@
-use tallyport_model::{SlotMap, request::Answer};
+use tallyport_model::{
+    SlotMap,
+    request::{Answer, Snapshot},
+    step::{Output, Outputs, Reason},
+};
 
 use super::*;
 use crate::{
@@ -467,4 +471,115 @@ fn a_command_that_waits_behind_untaken_replies_does_not_keep_its_worker_busy() {
     assert!(!session.needs_poll());
     session.written(session.output().len());
     assert!(session.needs_poll() && session.poll(NOW).is_some());
+}
+
+/// All that a session sends and writes, when every read is given this output for each of its steps.
+fn converse(input: &str, output: impl Fn(usize) -> Output, is_lent: bool) -> (Vec<Call>, Vec<u8>) {
+    let (mut session, mut calls) = (Session::new(1), Vec::new());
+    session.receive(input.as_bytes(), NOW);
+    while let Some((id, call)) = session.poll(NOW) {
+        let Call::Request(Request::Read(steps) | Request::MergedRead(steps)) = &call else {
+            panic!("{call:?}")
+        };
+        let outputs: Outputs = (0..steps.len()).map(|_| output(steps.len())).collect();
+        let snapshot = Snapshot { at: Default::default(), outputs: outputs.view() };
+        match is_lent {
+            true => session.respond_to_read(id, snapshot),
+            false => session.respond(id, Response::Answer(snapshot.to_answer())),
+        }
+        session.verify().unwrap();
+        calls.push(call);
+    }
+    (calls, session.output().to_vec())
+}
+
+#[test]
+fn a_lent_answer_has_the_same_effect_as_an_owned_one() {
+    let reads = "GET a\r\nGET b\r\nMGET a b\r\nMULTI\r\nGET c\r\nEXEC\r\nHGET d e\r\nWATCH a\r\n";
+    let numbers = ["0", "7", "12345678", "123456789", "-3"];
+    let in_any_order = numbers.map(|it| format!("ASYNC {it} GET a\r\n")).concat();
+    let outputs: [fn(usize) -> Output; 3] = [
+        |_| Output::String("v".into()),
+        |_| Output::Failed(Reason::WrongType),
+        |steps| if steps > 2 { Output::Failed(Reason::TooLarge) } else { Output::Nil },
+    ];
+    for input in [reads, &format!("CLIENT UNORDERED ON\r\n{reads}"), &in_any_order] {
+        for output in outputs {
+            assert_eq!(converse(input, output, true), converse(input, output, false));
+        }
+    }
+    let expected = numbers.map(|it| format!("*2\r\n:{it}\r\n$1\r\nv\r\n")).concat();
+    assert_eq!(converse(&in_any_order, outputs[0], true).1, expected.as_bytes());
+}
+
+/// A shared, ordered connection is offered 40 reads a millisecond for three seconds and then 4, of which
+/// 10 can be served. Its socket gives at most `window` bytes to a read, and takes no reply in each
+/// `stall`th millisecond. Returns how many are unanswered three seconds after the surge.
+fn backlog_after_surge(window: usize, stall: u64) -> usize {
+    let (mut session, mut socket) = (Session::new(1), Vec::new());
+    let (mut started, mut unanswered) = (None::<(CallId, usize, u64)>, 0);
+    for ms in 0..7000 {
+        let now = NOW + std::time::Duration::from_millis(ms);
+        let offered = if (1000..4000).contains(&ms) { 40 } else { 4 };
+        socket.extend("GET a-key-that-is-not-so-short\r\n".repeat(offered).bytes());
+        unanswered += offered;
+        // The node is busy for a moment as the overload sets in, and its socket fills.
+        let is_away = (1500..1600).contains(&ms);
+        if session.wants_input() && !is_away {
+            let read: Vec<u8> = socket.drain(..socket.len().min(window)).collect();
+            session.receive(&read, now);
+        }
+        if let Some((id, steps, _)) = started.take_if(|(.., due)| *due <= ms) {
+            let outputs = vec![Output::Nil; steps].into();
+            session.respond(
+                id,
+                Response::Answer(Answer::Snapshot { at: Default::default(), outputs }),
+            );
+        }
+        while let Some((id, Call::Request(mut request))) = session.poll(now) {
+            if let Request::Continuation { request: inner, .. } = request {
+                request = *inner;
+            }
+            let (Request::Read(steps) | Request::MergedRead(steps)) = request else { panic!() };
+            started = Some((id, steps.len(), ms + 2 + steps.len() as u64 / 10));
+        }
+        let is_stalled = ms % stall == 0;
+        let taken = if is_stalled { 0 } else { session.output().len() };
+        unanswered -= session.output()[..taken].iter().filter(|&&it| it == b'\n').count();
+        session.limit_output(if is_stalled { 0 } else { BUFFER_BYTES });
+        session.written(taken);
+        session.limit_output(BUFFER_BYTES);
+    }
+    unanswered
+}
+
+#[test]
+fn an_overloaded_connection_recovers_although_its_reads_end_within_commands() {
+    assert!(backlog_after_surge(4001, u64::MAX) < 200);
+}
+
+#[test]
+fn an_overloaded_connection_recovers_although_its_replies_fill_the_socket_for_instants() {
+    assert!(backlog_after_surge(BUFFER_BYTES, 200) < 200);
+}
+
+#[test]
+fn an_overloaded_connection_keeps_many_in_flight_when_round_trips_grow_long() {
+    let (mut session, mut started, mut served) =
+        (Session::new(1), std::collections::VecDeque::new(), 0);
+    session.receive(b"CLIENT UNORDERED ON\r\n", NOW);
+    for ms in 0..8000 {
+        let now = NOW + std::time::Duration::from_millis(ms);
+        session.receive("GET k\r\n".repeat(20).as_bytes(), now);
+        for _ in 0..10 {
+            let Some((id, _)) = started.pop_front_if(|(_, due)| *due <= ms) else { break };
+            let answer = Answer::Snapshot { at: Default::default(), outputs: [Output::Nil].into() };
+            session.respond(id, Response::Answer(answer));
+            served += usize::from(ms >= 7000);
+        }
+        let due = ms + if ms < 2000 { 1 } else { 250 };
+        started.extend(std::iter::from_fn(|| Some((session.poll(now)?.0, due))));
+        session.written(session.output().len());
+    }
+    assert!(served > 1500, "{served} were served in the last second");
 }

@@ -3,6 +3,7 @@
 //! A plan pins its keys until it is handed back to [`Plan::finish`].
 
 mod draft;
+mod glance;
 mod load;
 mod loan;
 mod memo;
@@ -27,6 +28,7 @@ use tallyport_model::{
 
 pub use self::{
     draft::{Draft, Exit, FlatSteps},
+    glance::glance,
     load::Limits,
     loan::Loans,
     order::{RequestIndex, RequestOutputs},

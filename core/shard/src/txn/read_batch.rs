@@ -10,16 +10,19 @@ use tallyport_model::{
     activity::Action,
     coverage,
     cpu_cost::CpuCost,
-    protocol::ReadPass,
+    protocol::{Confirmation, ReadPass},
     read_batch::Member,
-    records::{BatchDone, List, Read, ReadBatch, ReadDone, ToShardRef},
-    step::{Lifetimes, OpRef, OutputRef, OutputsRef, StepRef, StepsRef, Traits, UnixMillis},
+    records::{BatchTerms, List, OpenBatch, Outgoing, Read, ReadBatch, ReadDone, ToShardRef},
+    step::{Lifetimes, OpRef, OutputRef, OutputsRef, Step, StepRef, StepsRef, Traits, UnixMillis},
 };
 
 use super::{at_once::enter, readers::ReadRequest};
 use crate::{
     Engine, Leader,
-    eval::{basic::View, plan::Draft},
+    eval::{
+        basic::View,
+        plan::{Draft, glance},
+    },
     ids::{BatchId, KeyId, RoundId},
     keyspace::clocks,
     mvcc::{
@@ -30,16 +33,8 @@ use crate::{
     row_keys,
 };
 
-/// What a leader's [`Answers`] keep of their room.
+/// What the buffer for single reads keeps of its room.
 const SPARE_BYTES: usize = 16 << 10;
-
-/// A batch's reply so far. A leader has one, whose buffers each batch uses in turn.
-#[derive(Default)]
-pub struct Answers {
-    members: Vec<Member>,
-    /// The flat outputs.
-    outputs: Vec<u8>,
-}
 
 /// When a batch or a single read takes place, and what it has found so far.
 struct Reading {
@@ -69,13 +64,19 @@ impl Reading {
     }
 }
 
-impl Answers {
-    #[inline]
-    fn clear(&mut self) {
-        self.members.clear();
-        self.outputs.clear();
-        self.outputs.shrink_to(SPARE_BYTES);
-    }
+/// A member that its batch does not answer. It has no steps if the batch has ended too soon.
+struct LeftOut<'a> {
+    place: usize,
+    member: Member,
+    steps: Option<&'a [u8]>,
+}
+
+#[cold]
+fn finish_without(reply: OpenBatch, terms: BatchTerms, left_out: &[LeftOut]) -> Outgoing {
+    let is_answered = |place| left_out.binary_search_by_key(&place, |it| it.place).is_err();
+    let members = terms.members.iter().enumerate().filter(|&(place, _)| is_answered(place));
+    let members = Vec::from_iter(members.map(|(_, member)| member));
+    reply.finish(&BatchTerms { members: List::of(&members), ..terms })
 }
 
 impl Leader {
@@ -87,13 +88,12 @@ impl Leader {
         engine: &mut Engine,
         clock: &mut Clock,
     ) {
-        // If it needs a round in any case, it waits for that first, and can then read keys that have lifetimes.
+        // One from this node waits for a round first, and can then read keys that have lifetimes.
         let (may_expire, bytes) =
             (self.cache.expiry_index.may_have_rows(), batch.steps.as_bytes().len());
-        if may_expire
-            && batch.confirmation.required_ack().is_none()
-            && self.hold(from, &ToShardRef::ReadBatch(*batch), bytes, clock)
-        {
+        let by_round = || ReadBatch { confirmation: Confirmation::ReadIndex, ..*batch };
+
+        if may_expire && self.hold(from, &ToShardRef::ReadBatch(by_round()), bytes, clock) {
             return;
         }
         let request_id = batch.request_id;
@@ -109,34 +109,6 @@ impl Leader {
         let came_by = may_expire.then(|| self.came_by(from, clock)).flatten();
         let mut reading = Reading::new(at, position, came_by, self.tuning.large);
 
-        let (mut steps, mut count) = (batch.steps.iter(), 0);
-        for member in batch.members.iter() {
-            let (own, before) = (steps.as_bytes(), (self.answers.outputs.len(), reading.room));
-            let mut is_answered = is_open && !self.cache.cost.is_over_budget();
-            let mut left = member.steps;
-            while let Some(step) = (left > 0).then(|| steps.next()).flatten() {
-                is_answered = is_answered
-                    && self.read_settled::<true>(step, &mut reading, engine, clock).is_some();
-                left -= 1;
-            }
-            if is_answered && left == 0 {
-                CpuCost::ShardAttempt.count();
-                self.counters.reads += 1;
-                self.answers.members.push(member);
-                count += usize::from(member.steps);
-                continue;
-            }
-            self.answers.outputs.truncate(before.0);
-            reading.room = before.1;
-            if left == 0 {
-                let own = &own[..own.len() - steps.as_bytes().len()];
-                self.read_apart(from, batch, (member, own), engine, clock);
-            }
-        }
-        if self.answers.members.is_empty() {
-            return;
-        }
-
         let required_ack = batch.confirmation.required_ack();
         let round = match required_ack {
             Some(_) => RoundId::NONE,
@@ -145,13 +117,48 @@ impl Leader {
         };
         // mutant: batch_bound
         let covered_in = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
+
+        // The values are copied straight into the reply. Nothing else is sent until that is finished.
+        let mut reply =
+            std::mem::take(self.outbox.after_round(round, covered_in)).begin_batch(from);
+        let (mut steps, mut left_out) = (batch.steps.iter(), Vec::new());
+        for (member, place) in batch.members.iter().zip(0..) {
+            let outputs = reply.outputs();
+            let (own, before) = (steps.as_bytes(), (outputs.len(), reading.room));
+            let mut is_answered = is_open && !self.cache.cost.is_over_budget();
+            let mut left = member.steps;
+            while let Some(step) = (left > 0).then(|| steps.next()).flatten() {
+                is_answered = is_answered
+                    && self
+                        .read_settled::<true>(step, &mut reading, outputs, engine, clock)
+                        .is_some();
+                left -= 1;
+            }
+            if is_answered && left == 0 {
+                CpuCost::ShardAttempt.count();
+                continue;
+            }
+            std::hint::cold_path();
+            outputs.truncate(before.0);
+            reading.room = before.1;
+            let own = (left == 0).then(|| &own[..own.len() - steps.as_bytes().len()]);
+            left_out.push(LeftOut { place, member, steps: own });
+        }
         let expired = reading.expired.map(|time| clocks::if_credible(time, clock));
-        let answers = &mut self.answers;
-        let (members, outputs) =
-            (List::of(&answers.members), OutputsRef::from_parts(&answers.outputs, count));
-        let done = BatchDone { request_id, expired, required_ack, members, outputs };
-        self.outbox.after_round(round, covered_in).push(from, &done);
-        answers.clear();
+        let terms = BatchTerms { request_id, expired, required_ack, members: batch.members };
+        let answered = terms.members.len() - left_out.len();
+        self.counters.reads += answered as u64;
+        let messages = match answered {
+            0 => reply.abandon(),
+            _ if left_out.is_empty() => reply.finish(&terms),
+            _ => finish_without(reply, terms, &left_out),
+        };
+        self.outbox.put_back(round, covered_in, messages, answered > 0);
+        for LeftOut { member, steps, .. } in left_out {
+            steps
+                .into_iter()
+                .for_each(|it| self.read_apart(from, batch, (member, it), engine, clock));
+        }
     }
 
     #[cold]
@@ -188,7 +195,6 @@ impl Leader {
         let deadline = time_left.deadline(clock.now());
         let request = ReadRequest { from, request_id, at, pass, large, confirmation, deadline };
         self.read_singly(request, steps, engine, clock);
-        self.answers.clear();
     }
 
     #[inline(never)]
@@ -199,9 +205,11 @@ impl Leader {
         engine: &mut Engine,
         clock: &mut Clock,
     ) {
-        let start = self.answers.outputs.len();
-        let is_answered = self.read_at_once(request, steps, engine, clock).is_some();
-        self.answers.outputs.truncate(start);
+        let mut outputs = std::mem::take(&mut self.spare_outputs);
+        let is_answered = self.read_at_once(request, steps, &mut outputs, engine, clock).is_some();
+        outputs.clear();
+        outputs.shrink_to(SPARE_BYTES);
+        self.spare_outputs = outputs;
         if !is_answered && row_keys::can_hold_all(steps, None, self.range) {
             self.read_in_order(request, steps.to_vec(), clock);
         }
@@ -213,6 +221,7 @@ impl Leader {
         &mut self,
         mut request: ReadRequest,
         steps: StepsRef,
+        outputs: &mut Vec<u8>,
         engine: &mut Engine,
         clock: &mut Clock,
     ) -> Option<()> {
@@ -233,11 +242,11 @@ impl Leader {
             _ => self.came_by(from, clock),
         };
         let position = request.begin_pass(clock, &mut self.outbox);
-        let (at, start) = (request.at, self.answers.outputs.len());
+        let at = request.at;
         let mut reading = Reading::new(at, position, came_by, self.tuning.large);
-        steps
-            .iter()
-            .try_for_each(|step| self.read_settled::<false>(step, &mut reading, engine, clock))?;
+        steps.iter().try_for_each(|step| {
+            self.read_settled::<false>(step, &mut reading, outputs, engine, clock)
+        })?;
         let newest = match pass {
             ReadPass::Alone if reading.newest > at => return None,
             ReadPass::Second => reading.newest.min(at),
@@ -251,7 +260,7 @@ impl Leader {
         let batch =
             self.txn_records.cover(at, &self.tuning, &mut self.outbox).max(reading.certain_after);
         let expired = reading.expired.map(|time| clocks::if_credible(time, clock));
-        let outputs = Some(OutputsRef::from_parts(&self.answers.outputs[start..], steps.len()));
+        let outputs = Some(OutputsRef::from_parts(outputs, steps.len()));
         // mutant: ack_reported/2
         let (lifetimes, required_ack) =
             (Lifetimes { soonest: None, expired }, request.required_ack());
@@ -272,41 +281,92 @@ impl Leader {
         &mut self,
         step: StepRef,
         reading: &mut Reading,
+        outputs: &mut Vec<u8>,
         engine: &mut Engine,
         clock: &Clock,
     ) -> Option<()> {
-        step.is_simple_read().then_some(())?;
         let id = self.cache.find_loaded(step.key(), self.range, engine)?;
         // Strings get a copy of the code, in which no operation is told from another again.
-        match (step.op(), &self.cache[id].value) {
-            (OpRef::Get { field: None } | OpRef::GetIfString, Value::String(_)) if IS_BATCH => {
-                self.read_key::<true>(id, (OpRef::GetIfString, None), reading, clock)
+        match &self.cache[id].value {
+            Value::String(_) if IS_BATCH && step.reads_string() => {
+                self.read_key::<true>(id, (OpRef::GetIfString, None), reading, outputs, clock)
             }
-            _ => self.read_any_key::<IS_BATCH>(id, step, reading, clock),
+            _ => self.read_any_key::<IS_BATCH>(id, step, reading, outputs, clock),
         }
     }
 
     #[inline(never)]
     fn read_any_key<const IS_BATCH: bool>(
-        &mut self,
+        &self,
         id: KeyId,
         step: StepRef,
         reading: &mut Reading,
+        outputs: &mut Vec<u8>,
         clock: &Clock,
     ) -> Option<()> {
-        self.read_key::<IS_BATCH>(id, (step.op(), step.field()), reading, clock)
+        match step.is_basic_read() {
+            true => {
+                self.read_key::<IS_BATCH>(id, (step.op(), step.field()), reading, outputs, clock)
+            }
+            false => self.read_rare::<IS_BATCH>(id, step, reading, outputs, clock),
+        }
+    }
+
+    /// Runs a simple read that is not basic, such as one of a set or a sorted set, if it needs little work.
+    #[inline(never)]
+    fn read_rare<const IS_BATCH: bool>(
+        &self,
+        id: KeyId,
+        step: StepRef,
+        reading: &mut Reading,
+        outputs: &mut Vec<u8>,
+        clock: &Clock,
+    ) -> Option<()> {
+        let (key, step) = (&self.cache[id], Some(step.to_step()).filter(Step::is_simple_read)?);
+        // mutant: rare_read_sees_newest
+        (key.version <= reading.at && !self.cache.cost.is_over_budget()).then_some(())?;
+        self.settle::<IS_BATCH>(id, None, reading, clock)?;
+        let output = glance(&step, id, reading.room, &self.cache)?;
+        put(output.view(), &mut reading.room, outputs).map(drop)
+    }
+
+    /// Sees that a key will not soon expire, and that no write to it is in doubt.
+    #[inline(always)]
+    fn settle<const IS_BATCH: bool>(
+        &self,
+        id: KeyId,
+        field: Option<&[u8]>,
+        reading: &mut Reading,
+        clock: &Clock,
+    ) -> Option<()> {
+        let (position, came_by, key) = (reading.position, reading.came_by, &self.cache[id]);
+        // mutant: batch_expiry
+        let is_settled = key.meta.expires.is_none_or(|it| clocks::outlives_request(it.get(), came_by, clock))
+            // mutant: batch_waits_for_log
+            && (!IS_BATCH || self.outbox.has_committed(key.certain_after))
+            // mutant: batch_meets_intents
+            && !self.locks.blocks_reader(id, field, position);
+        is_settled.then_some(())?;
+        if !IS_BATCH {
+            reading.newest = reading.newest.max(key.version);
+            reading.certain_after = reading.certain_after.max(key.certain_after);
+        }
+        if let expired @ Some(_) = self.cache.census.expired_through(Some(id)) {
+            reading.expired = reading.expired.max(expired);
+        }
+        Some(())
     }
 
     #[inline(always)]
     fn read_key<const IS_BATCH: bool>(
-        &mut self,
+        &self,
         id: KeyId,
         (op, field): (OpRef, Option<&[u8]>),
         reading: &mut Reading,
+        outputs: &mut Vec<u8>,
         clock: &Clock,
     ) -> Option<()> {
-        let Reading { at, position, came_by, .. } = *reading;
-        let key = &self.cache[id];
+        let (at, key) = (reading.at, &self.cache[id]);
         let is_loaded = match (op, field) {
             (_, Some(field)) => key.fields.knows(field),
             (OpRef::Fields, _) => {
@@ -314,34 +374,23 @@ impl Leader {
             }
             _ => key.has(&Part::LongString),
         };
-        let is_settled = is_loaded
-            // mutant: batch_expiry
-            && key.meta.expires.is_none_or(|it| clocks::outlives_request(it.get(), came_by, clock))
-            // mutant: batch_waits_for_log
-            && (!IS_BATCH || self.outbox.has_committed(key.certain_after))
-            // mutant: batch_meets_intents
-            && !self.locks.blocks_reader(id, field, position);
-        is_settled.then_some(())?;
+        is_loaded.then_some(())?;
+        self.settle::<IS_BATCH>(id, field, reading, clock)?;
         // mutant: batch_sees_newest
         let then = match key.version > at {
             true if IS_BATCH => return None,
             true => Some(self.cache.rewind(id, at).filter(|then| then.meta == key.meta)?),
             false => None,
         };
-        if !IS_BATCH {
-            reading.newest = reading.newest.max(key.version);
-            reading.certain_after = reading.certain_after.max(key.certain_after);
-        }
         CpuCost::Step.count();
         let output = View { key, overlay: then.as_ref() }.look(op);
-        let (outputs, room) = (&mut self.answers.outputs, &mut reading.room);
+        let room = &mut reading.room;
         let bytes = match output.unwrap_or_else(|reason| Some(OutputRef::Failed(reason))) {
             Some(output) => put(output, room, outputs)?,
             None if then.is_some() => return None,
             None => put_tree(&key.fields, room, outputs)?,
         };
         self.cache.cost.charge(1, bytes);
-        reading.expired = reading.expired.max(self.cache.census.expired_through(Some(id)));
         Some(())
     }
 }

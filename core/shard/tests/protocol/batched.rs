@@ -10,7 +10,15 @@ mod harness {
     pub type Harness = Cluster<true>;
 }
 
-use tallyport_model::protocol::LeaderAck;
+use tallyport_model::{
+    collections::{
+        OrderedKind, SortedSet,
+        sorted_set::{End, Only, Score, SortedSetStep, Span},
+    },
+    protocol::LeaderAck,
+    request::{Answer, Request},
+    step::{Op, Output, ReadOp, Step, Steps, WriteOp},
+};
 
 use self::harness::{FOLLOWER_ACK, Harness, Kind::*, TRANSFER, WAITING};
 
@@ -160,4 +168,63 @@ fn a_deposed_leader_answers_no_batch() {
         harness.route_to('b', successor);
         assert_eq!(harness.wait(read), "11");
     }
+}
+
+fn steps(key: &str, ops: impl IntoIterator<Item = Op>) -> Steps {
+    ops.into_iter().map(|op| Step { key: key.into(), op, position: 1, answered: true }).collect()
+}
+
+fn write(harness: &mut Harness, steps: Steps) {
+    let ticket = harness.submit(Request::Write { steps, idempotency_key: None });
+    assert!(matches!(harness.wait_for_answer(ticket), Answer::Final(_)));
+}
+
+/// The step's output, and whether it came with its batch.
+fn read(harness: &mut Harness, key: &str, op: Op) -> (Output, bool) {
+    let (before, ticket) = (harness.sent(Reading), harness.submit(Request::Read(steps(key, [op]))));
+    let Answer::Snapshot { outputs, .. } = harness.wait_for_answer(ticket) else { panic!() };
+    (outputs.to_vec().remove(0), harness.sent(Reading) == before)
+}
+
+fn insert(member: i64) -> Op {
+    Op::WriteOp { field: None, edit: Box::new(WriteOp::Insert(member.into())) }
+}
+
+#[test]
+fn a_batch_answers_reads_of_collections_that_are_in_memory() {
+    let harness = &mut Harness::new();
+    let members = (0..30_000).map(|it| (Score::new(it as f64).unwrap(), it.into())).collect();
+    let add = SortedSetStep::Add { members, only: Only::default(), counts_changes: false };
+    write(harness, steps("b1", [SortedSet::op(&add)]));
+    write(harness, steps("b2", (0..2000).map(insert)));
+    let is_member = |it: i64| Op::ReadOp(ReadOp::IsMember(it.into()));
+    let list = |harness: &mut Harness, limit| {
+        let (span, from) = (Span::ALL, End::Lowest);
+        let step = SortedSetStep::List { span, from, offset: 0, limit, with_scores: true };
+        match read(harness, "b1", SortedSet::op(&step)) {
+            (Output::Fields(pairs), is_batched) => (pairs.len(), is_batched),
+            other => panic!("{other:?}"),
+        }
+    };
+    harness.pass(10);
+    assert_eq!(read(harness, "b2", is_member(7)), (Output::Integer(1), true));
+    assert_eq!(read(harness, "b2", is_member(-7)), (Output::Integer(0), true));
+    assert!(matches!(read(harness, "b1", is_member(7)), (Output::Failed(_), true)));
+    assert_eq!([3, 30_000].map(|limit| list(harness, limit)), [(3, true), (30_000, false)]);
+
+    harness.fail_over('b');
+    harness.pass(1000);
+    assert_eq!(read(harness, "b2", Op::ReadOp(ReadOp::Cardinality)).0, Output::Integer(2000));
+    assert_eq!(read(harness, "b1", Op::Exists { field: None }).0, Output::Integer(1));
+    assert_eq!(read(harness, "b2", is_member(7)), (Output::Integer(1), false));
+    assert_eq!([3, 3].map(|limit| list(harness, limit)), [(3, false), (3, true)]);
+}
+
+#[test]
+fn a_batch_answers_no_rare_read_of_a_key_with_a_later_commit() {
+    let harness = &mut Harness::new();
+    harness.use_coordinator_ahead_by(1);
+    write(harness, steps("b2", [insert(7)]));
+    harness.use_coordinator_ahead_by(0);
+    assert_eq!(read(harness, "b2", Op::ReadOp(ReadOp::Cardinality)), (Output::Integer(1), false));
 }

@@ -20,6 +20,8 @@ use crate::{
 
 /// The notes in later places give their buffers back, since only a burst reaches them.
 const KEPT_NOTES: usize = 4096;
+/// The result of a request that was neither a write nor refused.
+const ANSWERED: &str = "answered";
 
 /// One worker's requests in flight. One whose client has gone is still logged, if it was slow.
 pub struct RequestTimes {
@@ -64,6 +66,17 @@ impl RequestTimes {
 
     #[inline]
     pub fn finish(&mut self, ticket: Ticket, answer: &Answer, now: Instant) {
+        self.finish_with(ticket, || result_of(answer), now);
+    }
+
+    /// The same for a read that has its snapshot.
+    #[inline]
+    pub fn finish_read(&mut self, ticket: Ticket, now: Instant) {
+        self.finish_with(ticket, || ANSWERED, now);
+    }
+
+    #[inline(always)]
+    fn finish_with(&mut self, ticket: Ticket, result: impl FnOnce() -> &'static str, now: Instant) {
         let place = place_of(ticket);
         let Some(started) = self.started.get_mut(place) else { return };
         if started.ticket.take_if(|its| *its == ticket).is_none() {
@@ -71,7 +84,7 @@ impl RequestTimes {
         }
         let nanos = now.0.saturating_sub(started.read_at.0);
         if self.log.threshold_nanos().is_some_and(|threshold| nanos >= threshold) {
-            self.log_slow(ticket, answer, Duration::from_nanos(nanos));
+            self.log_slow(ticket, result(), Duration::from_nanos(nanos));
         }
         if place >= KEPT_NOTES {
             self.started[place].note = RequestNote::default();
@@ -79,13 +92,13 @@ impl RequestTimes {
     }
 
     #[inline(never)]
-    fn log_slow(&mut self, ticket: Ticket, answer: &Answer, duration: Duration) {
+    fn log_slow(&mut self, ticket: Ticket, result: &'static str, duration: Duration) {
         let Started { read_at, started_at, note, .. } = &mut self.started[place_of(ticket)];
         let stages = self.stages.take().filter(|(of, _)| *of == ticket);
         let mut stages = stages.map(|(_, stages)| stages).unwrap_or_default();
         stages.add(RequestStage::Pipeline, *started_at - *read_at);
         let (id, unix_seconds) = (self.log.next_id(), system::wall_time().0 / 1_000_000_000);
-        let result = result_of(answer);
+
         let entry =
             Entry { id, unix_seconds, duration, note: std::mem::take(note), result, stages };
         *note = self.log.push(self.worker, entry).map(|oldest| oldest.note).unwrap_or_default();
@@ -99,7 +112,7 @@ fn result_of(answer: &Answer) -> &'static str {
         Answer::Unavailable | Answer::DiskFull => "UNAVAILABLE",
         Answer::Overloaded => "OVERLOADED",
         Answer::Unknown => "UNKNOWN",
-        _ => "answered",
+        _ => ANSWERED,
     }
 }
 

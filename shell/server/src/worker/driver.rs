@@ -18,7 +18,7 @@ use tallyport_model::{
     frame::Frame,
     health::NodeMetrics,
     placement::ShardMap,
-    request::{Request, Ticket},
+    request::{Request, Snapshots, Ticket},
     rows::{Query, Row},
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Surroundings, Worker, standstill::MAX_SLEEP};
@@ -231,6 +231,20 @@ impl Surroundings for Shell {
             }
         }
         effects.for_each(|effect| self.dispatcher.dispatch(effect, &mut self.clients, now));
+    }
+
+    fn answer_reads(&mut self, snapshots: &Snapshots, now: Instant) {
+        let Shell { clients, dispatcher, .. } = self;
+        snapshots.tickets().for_each(|ticket| clients.prefetch(ticket));
+        for (ticket, snapshot) in snapshots.iter() {
+            if tickets::is_console_ticket(ticket) || tickets::worker_of(ticket) != dispatcher.index
+            {
+                dispatcher.dispatch(Effect::Answer(ticket, snapshot.to_answer()), clients, now);
+                continue;
+            }
+            dispatcher.times.finish_read(ticket, now);
+            clients.respond_to_read(ticket, snapshot);
+        }
     }
 
     fn flush(&mut self, worker: &mut Worker, now: Instant) -> Duration {

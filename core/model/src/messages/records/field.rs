@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, fmt};
 
-use super::room::Room;
+use super::room::{Sink, size_of_field};
 use crate::{
     Blob, GroupId, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
     protocol::{Attempt, Confirmation, LeaderAck, ReadPass, RequestId, ShardAck, TxnMeta},
@@ -15,11 +15,9 @@ use crate::{
 
 /// A part of a flat record.
 pub trait Field<'a>: Copy {
-    /// How many bytes it takes.
-    fn size(&self) -> usize;
-
-    /// Writes them.
-    fn put(&self, out: &mut Room);
+    /// Writes its bytes. They must depend on nothing but its value, since they are
+    /// [counted](super::room::append_field) by one call and written by another.
+    fn put(&self, out: &mut impl Sink);
 
     /// Reads one from the front of `bytes`, unless they are cut short or make no sense.
     fn take(bytes: &mut &'a [u8]) -> Option<Self>;
@@ -29,12 +27,7 @@ macro_rules! numbers {
     ($($number:ty),*) => {$(
         impl Field<'_> for $number {
             #[inline(always)]
-            fn size(&self) -> usize {
-                size_of::<$number>()
-            }
-
-            #[inline(always)]
-            fn put(&self, out: &mut Room) {
+            fn put(&self, out: &mut impl Sink) {
                 out.put(&self.to_le_bytes());
             }
 
@@ -54,12 +47,7 @@ macro_rules! fields {
     ($name:ident $(<$life:lifetime>)? { $($field:tt),* }) => {
         impl<'a> Field<'a> for $name $(<$life>)? {
             #[inline(always)]
-            fn size(&self) -> usize {
-                0 $(+ Field::size(&self.$field))*
-            }
-
-            #[inline(always)]
-            fn put(&self, out: &mut Room) {
+            fn put(&self, out: &mut impl $crate::records::room::Sink) {
                 $(self.$field.put(out);)*
             }
 
@@ -87,12 +75,7 @@ fields!(Member { number, steps, is_alone, time_left });
 
 impl Field<'_> for Timestamp {
     #[inline(always)]
-    fn size(&self) -> usize {
-        self.0.size()
-    }
-
-    #[inline(always)]
-    fn put(&self, out: &mut Room) {
+    fn put(&self, out: &mut impl Sink) {
         self.0.put(out);
     }
 
@@ -104,12 +87,7 @@ impl Field<'_> for Timestamp {
 
 impl Field<'_> for bool {
     #[inline(always)]
-    fn size(&self) -> usize {
-        1
-    }
-
-    #[inline(always)]
-    fn put(&self, out: &mut Room) {
+    fn put(&self, out: &mut impl Sink) {
         out.put(&[(*self).into()]);
     }
 
@@ -121,12 +99,7 @@ impl Field<'_> for bool {
 
 impl<'a, T: Field<'a>> Field<'a> for Option<T> {
     #[inline(always)]
-    fn size(&self) -> usize {
-        1 + self.as_ref().map_or(0, T::size)
-    }
-
-    #[inline(always)]
-    fn put(&self, out: &mut Room) {
+    fn put(&self, out: &mut impl Sink) {
         self.is_some().put(out);
         if let Some(value) = self {
             value.put(out);
@@ -141,12 +114,7 @@ impl<'a, T: Field<'a>> Field<'a> for Option<T> {
 
 impl<'a> Field<'a> for &'a [u8] {
     #[inline(always)]
-    fn size(&self) -> usize {
-        size_of::<u32>() + self.len()
-    }
-
-    #[inline(always)]
-    fn put(&self, out: &mut Room) {
+    fn put(&self, out: &mut impl Sink) {
         (self.len() as u32).put(out);
         out.put(self);
     }
@@ -160,12 +128,7 @@ impl<'a> Field<'a> for &'a [u8] {
 
 impl<'a> Field<'a> for StepsRef<'a> {
     #[inline(always)]
-    fn size(&self) -> usize {
-        self.as_bytes().size()
-    }
-
-    #[inline(always)]
-    fn put(&self, out: &mut Room) {
+    fn put(&self, out: &mut impl Sink) {
         self.as_bytes().put(out);
     }
 
@@ -177,12 +140,7 @@ impl<'a> Field<'a> for StepsRef<'a> {
 
 impl<'a> Field<'a> for OutputsRef<'a> {
     #[inline(always)]
-    fn size(&self) -> usize {
-        self.as_bytes().size()
-    }
-
-    #[inline(always)]
-    fn put(&self, out: &mut Room) {
+    fn put(&self, out: &mut impl Sink) {
         self.as_bytes().put(out);
     }
 
@@ -194,16 +152,7 @@ impl<'a> Field<'a> for OutputsRef<'a> {
 
 impl Field<'_> for Confirmation {
     #[inline(always)]
-    fn size(&self) -> usize {
-        1 + match self {
-            Confirmation::ReadIndex => 0,
-            Confirmation::FollowerAsked(node) => node.size(),
-            Confirmation::AckRequired(ack) => ack.size(),
-        }
-    }
-
-    #[inline(always)]
-    fn put(&self, out: &mut Room) {
+    fn put(&self, out: &mut impl Sink) {
         match self {
             Confirmation::ReadIndex => out.put(&[0]),
             Confirmation::FollowerAsked(node) => {
@@ -217,7 +166,7 @@ impl Field<'_> for Confirmation {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn take(bytes: &mut &[u8]) -> Option<Confirmation> {
         match u8::take(bytes)? {
             0 => Some(Confirmation::ReadIndex),
@@ -229,12 +178,7 @@ impl Field<'_> for Confirmation {
 }
 
 impl Field<'_> for ReadPass {
-    #[inline(always)]
-    fn size(&self) -> usize {
-        1 + if let ReadPass::Expiring(through) = self { through.size() } else { 0 }
-    }
-
-    fn put(&self, out: &mut Room) {
+    fn put(&self, out: &mut impl Sink) {
         match self {
             ReadPass::Alone => out.put(&[0]),
             ReadPass::First => out.put(&[1]),
@@ -311,7 +255,13 @@ impl<'a, T: Item> List<'a, T> {
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = T> + Clone + use<'a, T> {
         let List { mut items, mut bytes } = *self;
-        std::iter::from_fn(move || T::take(&mut bytes).or_else(|| items.split_off_first().copied()))
+        std::iter::from_fn(
+            #[inline(always)]
+            move || match bytes.split_off(..T::BYTES) {
+                Some(mut item) => T::take(&mut item),
+                None => items.split_off_first().copied(),
+            },
+        )
     }
 
     /// A copy of them.
@@ -324,13 +274,8 @@ impl<'a, T: Item> List<'a, T> {
 
 impl<'a, T: Item> Field<'a> for List<'a, T> {
     #[inline(always)]
-    fn size(&self) -> usize {
-        size_of::<u32>() + self.len() * T::BYTES
-    }
-
-    #[inline(always)]
-    fn put(&self, out: &mut Room) {
-        ((self.len() * T::BYTES) as u32).put(out);
+    fn put(&self, out: &mut impl Sink) {
+        (self.items.len().wrapping_mul(T::BYTES).wrapping_add(self.bytes.len()) as u32).put(out);
         for item in self.items {
             item.put(out);
         }
@@ -380,13 +325,8 @@ impl<'a> Names<'a> {
 
 impl<'a> Field<'a> for Names<'a> {
     #[cold]
-    fn size(&self) -> usize {
-        size_of::<u32>() + self.iter().map(|name| name.size()).sum::<usize>()
-    }
-
-    #[cold]
-    fn put(&self, out: &mut Room) {
-        ((self.size() - size_of::<u32>()) as u32).put(out);
+    fn put(&self, out: &mut impl Sink) {
+        (self.iter().map(|name| size_of_field(&name)).sum::<usize>() as u32).put(out);
         self.iter().for_each(|name| name.put(out));
     }
 

@@ -8,9 +8,8 @@ mod owned;
 use super::{
     Encode, List, Names,
     field::{Field, fields},
-    kind,
-    room::Room,
-    write_flat,
+    head, kind,
+    room::append_field,
 };
 #[cfg(doc)]
 use crate::protocol::{ToCoordinator, ToShard};
@@ -56,8 +55,9 @@ macro_rules! views {
             #[inline]
             fn write(&self, from: Endpoint, to: Endpoint, out: &mut Vec<u8>) -> Handling {
                 let handling: fn(&Self) -> Handling = $handling;
-                let form = (Self::KIND, handling(self));
-                write_flat([from, to], form, Field::size(self), out, |out| self.put(out))
+                let handling = handling(self);
+                append_field(out, |size| head(size, [from, to], handling, Self::KIND), self);
+                handling
             }
         })*
 
@@ -216,13 +216,18 @@ flat! {
 }
 
 flat! {
-    /// A [`ToCoordinator::ReadBatch`].
-    BatchDone<'a> {
+    /// A [`ToCoordinator::ReadBatch`]. Its outputs come first, so that a leader can
+    /// [write them in place](super::OpenBatch).
+    BatchDone<'a> { outputs: OutputsRef<'a>, terms: BatchTerms<'a> }
+}
+
+flat! {
+    /// All of a [`BatchDone`] but its outputs.
+    BatchTerms<'a> {
         request_id: RequestId,
         expired: Option<UnixMillis>,
         required_ack: Option<LeaderAck>,
         members: List<'a, Member>,
-        outputs: OutputsRef<'a>,
     }
 }
 

@@ -1,7 +1,10 @@
 //! The messages that a shard or a coordinator has written, until its worker puts them in frames.
 
-use super::{Encode, HEAD_BYTES, Prepared, Record, Records};
-use crate::{Address, Endpoint, Message, NodeId, Slot, Timestamp};
+use super::{
+    BatchDone, BatchTerms, Encode, HEAD_BYTES, Prepared, Record, Records, head, room::append_field,
+    set_length,
+};
+use crate::{Address, Endpoint, Message, NodeId, Slot, Timestamp, transport::Handling};
 
 /// Before each record come a tag, and the node or the slot that it is for.
 const PREFIX_BYTES: usize = 9;
@@ -10,6 +13,8 @@ const AT_SLOT: u8 = 1;
 const ROUTINE_AT_SLOT: u8 = 2;
 /// What an emptied buffer may keep, so that a burst does not cost memory for ever.
 const SPARE_BYTES: usize = 64 << 10;
+/// Where the outputs of a [`BatchDone`] begin, after their length.
+const OUTPUTS_AT: usize = PREFIX_BYTES + HEAD_BYTES + size_of::<u32>();
 
 /// Whom a message is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -50,6 +55,17 @@ impl Outgoing {
         prefix[1..].copy_from_slice(&name.to_le_bytes());
         self.0.extend_from_slice(&prefix);
         message.write(Endpoint::Agent, endpoint, &mut self.0);
+    }
+
+    /// Begins the reply to a batch of reads.
+    #[inline]
+    pub fn begin_batch(mut self, to: Address) -> OpenBatch {
+        let (start, mut first) = (self.0.len(), [AT_NODE; OUTPUTS_AT]);
+        let head = head(0, [Endpoint::Agent, to.endpoint], Handling::VALUES, BatchDone::KIND);
+        first[1..PREFIX_BYTES].copy_from_slice(&to.node.0.to_le_bytes());
+        first[PREFIX_BYTES..][..HEAD_BYTES].copy_from_slice(&head);
+        self.0.extend_from_slice(&first);
+        OpenBatch { bytes: self.0, start }
     }
 
     /// Adds a record of another buffer, without decoding it.
@@ -128,5 +144,36 @@ impl Outgoing {
         let messages = self.iter().map(|(to, record)| (to, decode(record))).collect();
         self.clear();
         messages
+    }
+}
+
+/// An [`Outgoing`] whose last record is a [`BatchDone`] that is still being given its outputs.
+pub struct OpenBatch {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl OpenBatch {
+    /// The buffer to which flat outputs are to be appended.
+    #[inline]
+    pub fn outputs(&mut self) -> &mut Vec<u8> {
+        &mut self.bytes
+    }
+
+    /// Ends the record.
+    #[inline]
+    pub fn finish(mut self, terms: &BatchTerms) -> Outgoing {
+        let (before, outputs) = self.bytes.split_at_mut(self.start + OUTPUTS_AT);
+        let length = before.last_chunk_mut().expect("their length is before them");
+        *length = (outputs.len() as u32).to_le_bytes();
+        append_field(&mut self.bytes, |_| [], terms);
+        set_length(&mut self.bytes, self.start + PREFIX_BYTES);
+        Outgoing(self.bytes)
+    }
+
+    /// Takes the record back.
+    pub fn abandon(mut self) -> Outgoing {
+        self.bytes.truncate(self.start);
+        Outgoing(self.bytes)
     }
 }

@@ -2,6 +2,70 @@
 
 use std::mem::MaybeUninit;
 
+use super::field::Field;
+
+/// Where a field's bytes go.
+pub trait Sink {
+    /// Takes the next bytes.
+    fn put(&mut self, bytes: &[u8]);
+}
+
+/// Counts bytes. They all lie in memory at once, so their sum cannot wrap.
+struct Counter(usize);
+
+impl Sink for Counter {
+    #[inline(always)]
+    fn put(&mut self, bytes: &[u8]) {
+        self.0 = self.0.wrapping_add(bytes.len());
+    }
+}
+
+/// How many bytes a field writes.
+#[inline(always)]
+pub(super) fn size_of_field<'a>(field: &impl Field<'a>) -> usize {
+    let mut counter = Counter(0);
+    field.put(&mut counter);
+    counter.0
+}
+
+/// Writes into room that has been counted. Only [`append_field`] makes one.
+struct Cursor(*mut u8);
+
+impl Sink for Cursor {
+    #[inline(always)]
+    #[allow(unsafe_code, reason = "a check for each field took more than writing it")]
+    fn put(&mut self, bytes: &[u8]) {
+        // SAFETY: see `append_field`. The bytes are borrowed apart from the buffer, so the two do not overlap.
+        unsafe {
+            self.0.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
+            self.0 = self.0.add(bytes.len());
+        }
+    }
+}
+
+/// Appends a field, after the head that `head` makes of its size.
+#[inline(always)]
+#[allow(unsafe_code, reason = "a `Vec` checks its capacity and stores its length for each field")]
+pub(super) fn append_field<'a, const HEAD: usize>(
+    out: &mut Vec<u8>,
+    head: impl FnOnce(usize) -> [u8; HEAD],
+    field: &impl Field<'a>,
+) {
+    let size = size_of_field(field);
+    assert!(u32::try_from(size).is_ok(), "no message comes near 4 GiB");
+    let head = head(size);
+    out.reserve(HEAD + size);
+    let mut cursor = Cursor(out.spare_capacity_mut().as_mut_ptr().cast());
+    let end = cursor.0.wrapping_add(HEAD + size);
+    cursor.put(&head);
+    field.put(&mut cursor);
+    debug_assert_eq!(cursor.0, end);
+    // SAFETY: only this module's parent can name `Field`, and each `put` there is a pure function of a
+    // value that is not changed meanwhile. So it has written just the bytes that it was counted for, and
+    // there was room for those.
+    unsafe { out.set_len(out.len().wrapping_add(HEAD + size)) };
+}
+
 /// What is left to be filled of the room that was made for a record.
 pub struct Room<'a>(&'a mut [MaybeUninit<u8>]);
 
@@ -31,6 +95,13 @@ impl Room<'_> {
     pub(super) fn put(&mut self, bytes: &[u8]) {
         let next = self.0.split_off_mut(..bytes.len()).expect("a record is longer than it said");
         next.write_copy_of_slice(bytes);
+    }
+}
+
+impl Sink for Room<'_> {
+    #[inline(always)]
+    fn put(&mut self, bytes: &[u8]) {
+        Room::put(self, bytes);
     }
 }
 

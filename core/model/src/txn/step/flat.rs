@@ -42,7 +42,7 @@ impl Steps {
     }
 
     /// No steps, with room for so many bytes of them.
-    #[inline]
+    #[inline(always)]
     pub fn with_capacity(bytes: usize) -> Steps {
         Steps { bytes: Vec::with_capacity(bytes), summary: Summary::default() }
     }
@@ -145,13 +145,26 @@ impl Steps {
 
 impl<'a> StepsRef<'a> {
     /// Checks bytes that have come from a peer or a disk. A step's slot is taken on trust, as its key is.
-    #[inline]
+    #[inline(always)]
     pub fn check(bytes: &'a [u8]) -> Result<StepsRef<'a>, Malformed> {
+        match Summary::of_inline(bytes) {
+            Some(summary) => Ok(StepsRef { bytes, summary }),
+            None => StepsRef::check_any(bytes),
+        }
+    }
+
+    #[inline(never)]
+    fn check_any(bytes: &'a [u8]) -> Result<StepsRef<'a>, Malformed> {
         let (mut rest, mut summary) = (bytes, Summary::default());
         while !rest.is_empty() {
-            match record::take_checked(&mut rest)? {
-                (step, None) => summary.add_inline(step),
-                (step, Some(op)) => summary.add_rare(step.key(), &op, step.answered()),
+            let step =
+                record::take(&mut rest).ok_or_else(|| Malformed::new("a step is cut short"))?;
+            match step.is_sound_inline() {
+                true => summary.add_inline(step),
+                false => {
+                    let op = record::check_rare(step)?;
+                    summary.add_rare(step.key(), &op, step.answered());
+                }
             }
         }
         Ok(StepsRef { bytes, summary })

@@ -123,6 +123,23 @@ impl<'a> OutputRef<'a> {
     }
 }
 
+/// Passes over the first of some checked outputs.
+#[inline(always)]
+fn skip(bytes: &mut &[u8]) {
+    #[inline(never)]
+    fn after_any(mut bytes: &[u8]) -> &[u8] {
+        OutputRef::take(&mut bytes).map_or(&[], |_| bytes)
+    }
+    *bytes = after_short_string(bytes).unwrap_or_else(|| after_any(bytes));
+}
+
+/// What follows the first output, if that is of the commonest kind.
+#[inline(always)]
+fn after_short_string(bytes: &[u8]) -> Option<&[u8]> {
+    let [STRING, length @ ..0x80, rest @ ..] = bytes else { return None };
+    rest.get(usize::from(*length)..)
+}
+
 #[inline(always)]
 fn put_tagged(tag: u8, number: u64, out: &mut Vec<u8>) {
     if number < 0x80 {
@@ -258,13 +275,22 @@ impl Outputs {
 
 impl<'a> OutputsRef<'a> {
     /// Checks bytes that have come from a peer or a disk. It does not look inside a hash's pairs.
-    #[inline]
+    #[inline(always)]
     pub fn check(bytes: &'a [u8]) -> Result<OutputsRef<'a>, Malformed> {
-        let (mut rest, mut count) = (bytes, 0);
-        while !rest.is_empty() {
-            OutputRef::take(&mut rest).ok_or_else(|| Malformed::new("an output is malformed"))?;
-            count += 1;
+        #[inline(never)]
+        fn count_of(mut rest: &[u8]) -> Option<usize> {
+            let mut count = 0usize;
+            while !rest.is_empty() {
+                match after_short_string(rest) {
+                    Some(after) => rest = after,
+                    None => _ = OutputRef::take(&mut rest)?,
+                }
+                count = count.wrapping_add(1);
+            }
+            Some(count)
         }
+        let count = if bytes.is_empty() { Some(0) } else { count_of(bytes) };
+        let count = count.ok_or_else(|| Malformed::new("an output is malformed"))?;
         Ok(OutputsRef { bytes, count })
     }
 
@@ -291,19 +317,19 @@ impl<'a> OutputsRef<'a> {
     }
 
     /// The first so many outputs, or all if there are fewer, and the rest.
-    #[inline]
+    #[inline(always)]
     pub fn split_at(self, count: usize) -> (OutputsRef<'a>, OutputsRef<'a>) {
         if count >= self.count {
             return (self, OutputsRef::default());
         }
-        let mut rest = self.iter();
-        rest.by_ref().take(count).for_each(drop);
-        let bytes = &self.bytes[..self.bytes.len() - rest.0.bytes.len()];
-        (OutputsRef { bytes, count }, rest.0)
+        let mut rest = self.bytes;
+        (0..count).for_each(|_| skip(&mut rest));
+        let bytes = &self.bytes[..self.bytes.len() - rest.len()];
+        (OutputsRef { bytes, count }, OutputsRef { bytes: rest, count: self.count - count })
     }
 
     /// Removes the first so many outputs, or all if there are fewer, and returns them.
-    #[inline]
+    #[inline(always)]
     pub fn take_first(&mut self, count: usize) -> OutputsRef<'a> {
         let first;
         (first, *self) = self.split_at(count);

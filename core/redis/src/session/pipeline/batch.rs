@@ -29,7 +29,7 @@ use std::{
 
 use tallyport_model::{
     Blob, HashMap, Instant, SlotMap, Threshold, coverage,
-    request::{Answer, Outcome, Request, Ties},
+    request::{Answer, Outcome, Request, Snapshot, Ties},
     step::{Op, Outputs, OutputsRef, Reason, StepRef, Steps, StepsRef, Traits},
 };
 
@@ -315,6 +315,35 @@ impl Pipeline {
         self.tidy();
     }
 
+    /// Whether these outputs end the batch in flight with nothing left to try again, to learn or to refuse.
+    #[inline(always)]
+    pub(super) fn is_plain_success(&self, outputs: OutputsRef) -> bool {
+        let Batching { in_flight, is_write, retry, failing_keys, refused, .. } = &self.batching;
+        !is_write
+            && retry.is_none()
+            && failing_keys.is_empty()
+            && refused.is_empty()
+            && (*in_flight == 1 || outputs.len() == self.batching.outputs)
+            // mutant: lent_reads_may_go_singly
+            && !outputs.has_failed(Reason::TooLarge)
+    }
+
+    /// As [`Pipeline::finish_batch`], for such outputs.
+    #[inline(always)]
+    pub(super) fn finish_reads(&mut self, client: &mut Client, snapshot: Snapshot) {
+        let count = std::mem::take(&mut self.batching.in_flight);
+        let reply_bytes = if count == 1 {
+            self.batching.lone_key = None;
+            let sequence = self.plain.pop_front().expect("a batch has a command");
+            let reply = |client: &mut Client, awaited| client.resume_read(awaited, snapshot);
+            self.answer_by(client, sequence, reply).unwrap_or(0)
+        } else {
+            let answer = Answer::Snapshot { at: snapshot.at, outputs: Outputs::new() };
+            self.deal(client, count, &answer, Some(snapshot.outputs))
+        };
+        self.adjust_width(false, count, reply_bytes);
+    }
+
     #[inline(never)]
     fn fail_batch(
         &mut self,
@@ -578,23 +607,39 @@ impl Pipeline {
     #[inline(never)]
     fn answer_batch(&mut self, client: &mut Client, count: usize, mut answer: Answer) -> usize {
         let outputs = outputs_of(&mut answer).map(std::mem::take).unwrap_or_default();
-        let mut outputs = outputs.view();
+        let outputs = outputs.view();
         // Outputs come from another node, so they are counted before they are dealt.
         if outputs_of(&mut answer).is_some() && outputs.len() != self.batching.outputs {
             answer = Answer::Unknown;
         }
-        let (has_outputs, mut reply_bytes) = (outputs_of(&mut answer).is_some(), 0);
+        let outputs = outputs_of(&mut answer).map(|_| outputs);
+        self.deal(client, count, &answer, outputs)
+    }
+
+    /// The same for an answer whose outputs, if it has any, have been taken out.
+    #[inline(never)]
+    fn deal(
+        &mut self,
+        client: &mut Client,
+        count: usize,
+        answer: &Answer,
+        outputs: Option<OutputsRef>,
+    ) -> usize {
+        let (has_outputs, mut outputs) = (outputs.is_some(), outputs.unwrap_or_default());
+        let mut reply_bytes = 0;
         for _ in 0..count {
             let sequence = self.plain[0];
             let wanted = self.steps_of(sequence).answered();
             if !(has_outputs && matches!(self.entry(sequence).awaited, Some(Awaited::Single(_)))) {
-                reply_bytes += self.answer_apart(client, &answer, outputs.take_first(wanted));
+                reply_bytes += self.answer_apart(client, answer, outputs.take_first(wanted));
                 continue;
             }
             self.plain.pop_front();
             let written = self.answer_by(client, sequence, |client, awaited| {
                 let Awaited::Single(format) = awaited else { unreachable!("it was matched") };
-                reply_from_first(&format, wanted, &mut outputs, &mut client.replies)
+                let result = reply_from_first(&format, wanted, &mut outputs, &mut client.replies);
+                format.discard();
+                result
             });
             reply_bytes += written.unwrap_or(0);
             if !self.batching.refused.is_empty() {

@@ -177,13 +177,8 @@ impl ToCoordinator {
             ToCoordinator::ReadBatch { request_id, ref result } => {
                 let BatchResult { expired, required_ack, .. } = *result;
                 let (members, outputs) = (List::of(&result.members), result.outputs.view());
-                ToCoordinatorRef::BatchDone(BatchDone {
-                    request_id,
-                    expired,
-                    required_ack,
-                    members,
-                    outputs,
-                })
+                let terms = BatchTerms { request_id, expired, required_ack, members };
+                ToCoordinatorRef::BatchDone(BatchDone { outputs, terms })
             }
             ToCoordinator::LeaderAck { request_id, ref acks } => {
                 ToCoordinatorRef::Ack(Ack { request_id, acks: List::of(acks) })
@@ -222,8 +217,8 @@ impl ToCoordinatorRef<'_> {
                 ToCoordinator::Read { request_id, result }
             }
             ToCoordinatorRef::BatchDone(it) => {
-                let BatchDone { request_id, expired, required_ack, .. } = it;
-                let (members, outputs) = (it.members.to_vec(), it.outputs.to_outputs());
+                let BatchTerms { request_id, expired, required_ack, members } = it.terms;
+                let (members, outputs) = (members.to_vec(), it.outputs.to_outputs());
                 let result = BatchResult { members, outputs, expired, required_ack };
                 ToCoordinator::ReadBatch { request_id, result }
             }

@@ -185,10 +185,22 @@ impl<'a> StepRef<'a> {
         !matches!(self.code(), code::SET | code::DELETE) || self.flags() & ON_FIELD != 0
     }
 
-    /// Whether it only returns a string, a hash or a part of one, and so may be read in a batch.
+    /// See [`Step::is_simple_read`].
     #[inline(always)]
     pub fn is_simple_read(self) -> bool {
+        self.is_basic_read() || self.asks_rare(Step::is_simple_read)
+    }
+
+    /// Whether it is a simple read that is not rare. It then returns a string, a hash or a part of one.
+    #[inline(always)]
+    pub fn is_basic_read(self) -> bool {
         self.answered() && matches!(self.code(), code::GET..=code::FIELDS)
+    }
+
+    /// Whether it is a `GET` of a whole string, or one of the steps of an `MGET`.
+    #[inline(always)]
+    pub fn reads_string(self) -> bool {
+        matches!(self.head(14), [code::GET | code::GET_IF_STRING, ANSWERED])
     }
 
     /// An owned copy.
@@ -257,34 +269,60 @@ pub(super) fn take<'a>(bytes: &mut &'a [u8]) -> Option<StepRef<'a>> {
     Some(StepRef(step))
 }
 
-/// Takes the first of some unchecked steps, and its operation if that had to be decoded.
-#[inline(always)]
-pub(super) fn take_checked<'a>(
-    bytes: &mut &'a [u8],
-) -> Result<(StepRef<'a>, Option<Box<Op>>), Malformed> {
-    let step = take(bytes).ok_or_else(|| Malformed::new("a step is cut short"))?;
-    let operand = step.0.len().checked_sub(HEAD_BYTES + step.key_length() + step.field_length());
-    let on_field = step.flags() & ON_FIELD != 0;
-    let is_whole = step.slot().0 < Slot::COUNT
-        && step.flags() <= ANSWERED | ON_FIELD | WRITES
-        && (on_field || step.field_length() == 0);
-    let fits = match (step.code(), operand) {
-        (_, None) => false,
-        (code::EQUAL | code::NOT_EQUAL | code::SET, _) => true,
-        (code::LESS..=code::AT_LEAST | code::ADD, Some(length)) => length == size_of::<i64>(),
-        (code::GET_IF_STRING..=code::FIELDS, Some(length)) => length == 0 && !on_field,
-        (code::RARE, _) if is_whole => return check_rare(step).map(|op| (step, Some(op))),
-        (code, Some(length)) => length == 0 && code < code::RARE,
-    };
-    match is_whole && fits && step.writes() == (step.code() >= code::SET) {
-        true => Ok((step, None)),
-        false => Err(Malformed::new("a step's head does not fit its operation")),
+/// What the sizes of a step must be, by its opcode and its flags.
+static NEEDS: [u8; 8 * code::RARE as usize] = {
+    let (mut table, mut place) = ([0; 8 * code::RARE as usize], 0);
+    while place < table.len() {
+        let (code, flags) = ((place / 8) as u8, (place % 8) as u8);
+        let (on_field, writes) = (flags & ON_FIELD != 0, flags & WRITES != 0);
+        let of_operand = match code {
+            _ if writes != (code >= code::SET) => size::IMPOSSIBLE,
+            code::GET_IF_STRING..=code::FIELDS if on_field => size::IMPOSSIBLE,
+            code::EQUAL | code::NOT_EQUAL | code::SET => 0,
+            code::LESS..=code::AT_LEAST | code::ADD => size::NUMBER,
+            _ => size::NO_OPERAND,
+        };
+        table[place] = of_operand | if on_field { 0 } else { size::NO_FIELD };
+        place += 1;
+    }
+    table
+};
+
+mod size {
+    pub const NO_OPERAND: u8 = 1;
+    pub const NUMBER: u8 = 2;
+    pub const NO_FIELD: u8 = 4;
+    pub const IMPOSSIBLE: u8 = 8;
+}
+
+impl StepRef<'_> {
+    /// Whether a step that has not been checked is sound and is not rare.
+    #[inline(always)]
+    pub(super) fn is_sound_inline(self) -> bool {
+        let names = HEAD_BYTES + self.key_length() + self.field_length();
+        let Some(operand) = self.0.len().checked_sub(names) else { return false };
+        let sizes = (u8::from(operand == 0) * size::NO_OPERAND)
+            | (u8::from(operand == size_of::<i64>()) * size::NUMBER)
+            | (u8::from(self.field_length() == 0) * size::NO_FIELD);
+        self.code() < code::RARE
+            && self.flags() < 8
+            && self.slot().0 < Slot::COUNT
+            && NEEDS[usize::from(self.code() * 8 + self.flags())] & !sizes == 0
     }
 }
 
-#[inline(never)]
-fn check_rare(step: StepRef) -> Result<Box<Op>, Malformed> {
-    let op: Box<Op> = codec::decode(step.operand())?;
+/// The operation of a step that has not been checked, if that is rare and sound.
+#[inline(always)]
+pub(super) fn check_rare(step: StepRef) -> Result<Op, Malformed> {
+    let is_whole = step.is_rare()
+        && HEAD_BYTES + step.key_length() + step.field_length() <= step.0.len()
+        && step.slot().0 < Slot::COUNT
+        && step.flags() <= ANSWERED | ON_FIELD | WRITES
+        && (step.flags() & ON_FIELD != 0 || step.field_length() == 0);
+    if !is_whole {
+        return Err(Malformed::new("a step's head does not fit its operation"));
+    }
+    let op: Op = codec::decode(step.operand())?;
     let fits = op.field().map(|field| &**field) == step.field() && op.writes() == step.writes();
     match fits && OpRef::inline(&op).is_none() {
         true => Ok(op),

@@ -2,7 +2,7 @@
 
 use std::ops::{BitOr, BitOrAssign};
 
-use super::record::{StepRef, code};
+use super::record::{self, StepRef, code};
 use crate::step::Op;
 
 /// A set of things that a step may be or do, so that one test can skip all that rare steps need.
@@ -99,6 +99,18 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// That of some bytes that have not been checked, if they are sound steps of which none is rare.
+    #[inline(never)]
+    pub(super) fn of_inline(mut bytes: &[u8]) -> Option<Summary> {
+        let (mut all, mut weight) = (Summary::default(), 0usize);
+        while !bytes.is_empty() {
+            let step = record::take(&mut bytes).filter(|step| step.is_sound_inline())?;
+            all.add_coded(step.code(), step.answered(), 0);
+            weight = weight.wrapping_add(step.inline_weight());
+        }
+        Some(Summary { weight: weight.try_into().unwrap_or(u32::MAX), ..all })
+    }
+
     /// Counts one more step.
     #[inline(always)]
     pub fn add(&mut self, step: StepRef) {
@@ -108,8 +120,9 @@ impl Summary {
     /// Counts some more steps.
     #[inline(always)]
     pub fn merge(&mut self, other: Summary) {
-        self.count += other.count;
-        self.answered += other.answered;
+        // A step takes 16 bytes, and no request comes near 64 GiB.
+        self.count = self.count.wrapping_add(other.count);
+        self.answered = self.answered.wrapping_add(other.answered);
         self.weight = self.weight.saturating_add(other.weight);
         self.traits |= other.traits;
     }
@@ -141,7 +154,8 @@ impl Summary {
             Op::Reserve(_) => Traits::RESERVE,
             _ => Traits::NONE,
         };
-        let traits = (kind | Traits::RARE | Traits::NOT_SIMPLE_READ)
+        let traits = (kind | Traits::RARE)
+            | Traits::NOT_SIMPLE_READ.only_if(!(answered && op.is_simple_read()))
             | (Traits::WRITES | Traits::OVERWRITES).only_if(op.writes())
             | Traits::MAY_ADD_DATA.only_if(op.may_add_data());
         let weight = u32::try_from(key.len() + op.weight()).unwrap_or(u32::MAX);
