@@ -38,6 +38,9 @@ pub struct Overload {
     /// Whether the last read may have left input in the socket.
     is_behind: bool,
     is_overloaded: bool,
+    /// Whether it has been falling behind, and has not caught up since. Its socket may then be full, so its
+    /// reads are cut by the window, and no longer show how its client writes.
+    has_backlog: bool,
     /// How many intervals in a row have contradicted `is_overloaded`.
     streak: u32,
     interval_began: Instant,
@@ -61,6 +64,8 @@ impl Overload {
     /// pipeline is empty now and then.
     pub fn note_caught_up(&mut self, now: Instant) {
         self.has_caught_up |= !self.is_behind;
+
+        self.has_backlog &= self.is_behind || self.piece_bytes > 0 || self.is_overloaded;
         if self.is_overloaded && now - self.interval_began > 2 * INTERVAL {
             self.excuse();
         }
@@ -78,7 +83,10 @@ impl Overload {
         if is_small && is_waiting && now >= self.next_overlap_at {
             // mutant: fast_loader_passes_for_callers
             (self.overlaps, self.next_overlap_at) = (self.overlaps + 1, now + OVERLAP_SPACING);
-        } else if !(is_small || self.is_behind || is_whole && self.is_shared()) {
+        } else if !(is_small
+            || self.is_behind
+            || self.is_shared() && (is_whole || self.has_backlog))
+        {
             // The writes of many callers run together too, while the node is busy.
             self.overlaps -= self.overlaps.div_ceil(8);
         }
@@ -151,6 +159,8 @@ impl Overload {
         } else {
             0
         };
+        // mutant: full_socket_stays_shared
+        self.has_backlog |= self.is_falling_behind();
         if self.streak == INTERVALS_TO_CHANGE {
             coverage::reached("a shared connection begins or ceases to be overloaded");
             (self.is_overloaded, self.streak, self.best_rate) = (!self.is_overloaded, 0, self.rate);
@@ -166,7 +176,10 @@ impl Overload {
     /// its reading, the callers of what it reads may have gone, so catching up comes first.
     #[inline]
     pub fn refuses(&self, queued: usize) -> bool {
-        let room = || if self.is_behind { self.rate / 2 } else { INTERVALS_QUEUED * self.rate };
+        // While round trips are long, a pipeline that is sized by its own rate serves ever less.
+        // mutant: overload_keeps_a_floor
+        let usual = || (INTERVALS_QUEUED * self.rate).max(self.best_rate);
+        let room = || if self.is_behind { self.rate / 2 } else { usual() };
         self.is_overloaded && queued >= LEAST_QUEUED.max(room())
     }
 }
