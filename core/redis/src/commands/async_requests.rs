@@ -79,25 +79,23 @@ pub fn refuse_as_overloaded(client: &mut Client, number: i64) {
 /// If these words are `ASYNC`, a number and a command that has arguments, returns the last two.
 #[inline(always)]
 pub fn split(words: Arguments) -> Option<(i64, Arguments)> {
-    split_by(words, tallyport_model::integer)
+    let (number, words) = split_off_number(words)?;
+    Some((tallyport_model::integer(number)?, words))
 }
 
 /// The same for a command that is about to start.
 #[inline(always)]
 pub fn split_to_start(words: Arguments) -> Option<(Number, Arguments)> {
-    split_by(
-        words,
-        #[inline(always)]
-        |text| Number::of(text),
-    )
+    let (number, words) = split_off_number(words)?;
+    Some((Number::of(number)?, words))
 }
 
 #[inline(always)]
-fn split_by<T>(mut words: Arguments, read: impl Fn(&[u8]) -> Option<T>) -> Option<(T, Arguments)> {
+fn split_off_number(mut words: Arguments<'_>) -> Option<(&[u8], Arguments<'_>)> {
     if words.len() <= 3 || !is_name(words.take_first()?) {
         return None;
     }
-    Some((read(words.take_first()?)?, words))
+    Some((words.take_first()?, words))
 }
 
 /// Whether a word is `ASYNC`.
