@@ -12,18 +12,21 @@
 //! | [`store`], [`scratch`] | a directory or a bucket of S3-compatible storage, and temporary files |
 //! | [`patience`] | how long an outage of either is waited out |
 //! | [`cluster`], [`leaders`] | requests to the shards, and where they go |
+//! | [`errands`], [`on_node`] | giving a job to a node, and doing it there |
 //! | [`crew`], [`jobs`] | who runs a job, and the threads that wait for them |
 
 mod authority;
 mod cluster;
 mod create;
 mod crew;
+mod errands;
 mod follow;
 mod jobs;
 mod leaders;
 mod legacy;
 mod manifest;
 mod moment;
+mod on_node;
 mod pace;
 mod patience;
 mod promote;
@@ -40,6 +43,7 @@ use tallyport_model::step::UnixMillis;
 
 pub use self::{
     create::{BackupArgs, Partial, backup},
+    on_node::{Allowed, job_runner},
     promote::{PromoteArgs, promote},
     restore::{RestoreArgs, restore},
 };
@@ -49,7 +53,7 @@ use crate::options::Hosts;
 struct ClusterArgs {
     #[command(flatten)]
     host: Hosts,
-    /// How many shards to copy at once
+    /// How many shards to copy at once. It counts for each node, if the nodes use the bucket themselves
     #[arg(long, default_value = "4", value_parser = value_parser!(u8).range(1..))]
     jobs: u8,
 }

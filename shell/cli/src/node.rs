@@ -9,6 +9,7 @@ use tallyport_server::{Config, MemoryBound};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
+    backup::{Allowed, job_runner},
     certs,
     log_queue::LogQueue,
     values::{self, address},
@@ -115,6 +116,10 @@ pub struct Args {
     /// Refuse writes that have no ID, since a resend would repeat them
     #[arg(long)]
     require_ids: bool,
+    /// Buckets or prefixes that the node may write backups to and restore from, with its own AWS_ variables.
+    /// Without this, all of a backup's data passes through its command
+    #[arg(long, value_name = "s3://BUCKET/PREFIX,...", value_parser = Allowed::parse, value_delimiter = ',')]
+    allow_backups: Vec<Allowed>,
     /// This node's folder from `tallyport certs`. Every port then speaks TLS, and clients must log in
     #[arg(long, value_name = "DIR")]
     certs: Option<PathBuf>,
@@ -160,6 +165,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let ending = tallyport_server::run(&Config {
         release: env!("TALLYPORT_VERSION").into(),
+        run_errand: job_runner(args.allow_backups, args.dir.clone()),
         dir: args.dir,
         advertise,
         peer_advertise: args.peer_advertise.unwrap_or_else(|| args.peer_listen.clone()),

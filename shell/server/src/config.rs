@@ -74,6 +74,8 @@ pub struct Config {
     pub insecure: bool,
     /// Whether to refuse writes that have no ID, since a resend would repeat them.
     pub require_ids: bool,
+    /// Does the jobs that backups and restores give this node.
+    pub run_errand: crate::RunErrand,
 }
 
 /// With this, every port speaks TLS and every client must log in.

@@ -11,6 +11,7 @@
 //! | `standby` | `worker` | runs the links while the workers are in long turns |
 //! | `tls-handshaker` | `acceptor` | completes clients' TLS handshakes |
 //! | `passwords`, `users` | `auth` | hashes passwords, and commits changes to users |
+//! | `errands`, `errand` | `errands` | keep and do the jobs of backups and restores |
 //! | `watchdog` | `worker` | ends the process if a worker is stuck |
 //! | `scheduling` | `resources` | pins busy workers to cores |
 //! | `meter` | `resources` | measures the disk, and keeps file descriptors free for it |
@@ -29,6 +30,7 @@ mod auth;
 mod clients;
 mod config;
 mod data_files;
+mod errands;
 mod lifecycle;
 mod mail;
 mod mailbox;
@@ -51,6 +53,7 @@ pub use crate::{
     auth::new_password,
     config::{Config, FIRST_ADMIN, Security},
     data_files::salvage,
+    errands::{Errand, RunErrand},
     resources::machine_memory::MemoryBound,
     system::retry_while_held,
 };

@@ -31,6 +31,7 @@ use crate::{
     clients::{console_requests::ConsoleRequests, spooler},
     config::{Config, SPEAKS},
     data_files::{self, DataFiles},
+    errands::Errands,
     mail::{Mail, Notice},
     mailbox::{Mailbox, MailboxReceiver},
     observe::{events::EventLog, metrics::LEADER_SEARCH_TIMEOUT, slowlog::SlowLog},
@@ -109,6 +110,7 @@ pub(crate) fn run_once(
             .with_sync_counts(disk.sync_counts().clone())
             .with_run(run.as_ref().map_or(0, |run| run.number)),
     );
+    let console_requests = Arc::<ConsoleRequests>::default();
     let shared = Arc::new(Shared {
         config: config.clone(),
         started_at,
@@ -125,7 +127,8 @@ pub(crate) fn run_once(
         recovery_key: RecoveryKey::create(&config.dir),
         activity: Arc::new(WorkerActivity::new(config.threads)),
         disposer: Disposer::start()?,
-        console_requests: ConsoleRequests::default(),
+        errands: Errands::start(config, mailboxes.clone(), console_requests.clone())?,
+        console_requests,
         slow_log: Arc::new(SlowLog::new(config.threads)),
         events: EventLog::default(),
         cache_allowance: shares.caches.into(),

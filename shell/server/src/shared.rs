@@ -18,6 +18,7 @@ use crate::{
     auth::{Authenticator, RecoveryKey},
     clients::{console_requests::ConsoleRequests, spooler::SpoolSpace},
     config::Config,
+    errands::Errands,
     mail::{Mail, Notice, PendingClient},
     mailbox::Mailbox,
     observe::{events::EventLog, metrics::WorkerMetrics, slowlog::SlowLog},
@@ -55,7 +56,8 @@ pub struct Shared {
     pub recovery_key: RecoveryKey,
     pub activity: Arc<WorkerActivity>,
     pub disposer: Disposer,
-    pub console_requests: ConsoleRequests,
+    pub console_requests: Arc<ConsoleRequests>,
+    pub errands: Errands,
     pub slow_log: Arc<SlowLog>,
     pub events: EventLog,
     /// What the workers' caches may hold between them just now.

@@ -19,9 +19,11 @@ use tallyport_model::{
 };
 
 use super::{
+    errands::Errands,
     leaders::Leaders,
     pace::Pace,
     patience::{Patience, Stopped, TIMEOUT},
+    store::Store,
 };
 
 /// How long a client resends by itself, before the command looks at its deadline.
@@ -37,6 +39,8 @@ pub struct Cluster {
     pub id: Option<String>,
     members: Members,
     leaders: Leaders,
+    /// Set if the nodes may use the backup's bucket.
+    pub errands: Option<Errands>,
     /// By the node at which each began, unless that was the first host.
     idle_clients: Mutex<BTreeMap<Option<String>, Vec<Client>>>,
     /// When any job last had an answer.
@@ -51,6 +55,7 @@ impl Cluster {
             id: status.cluster.clone(),
             members,
             leaders: Leaders::default(),
+            errands: None,
             idle_clients: Mutex::default(),
             answered_at: Mutex::new(Instant::now()),
             pace: Mutex::default(),
@@ -61,6 +66,21 @@ impl Cluster {
     /// From now on, data goes straight to and from each shard's leader.
     pub fn near_leaders(self, overview: &Overview) -> Cluster {
         Cluster { leaders: Leaders::follow(&self.members, overview), ..self }
+    }
+
+    /// From now on, the nodes do the jobs on this store, if they may. The command does at most `jobs` at once.
+    pub fn with_errands(self, store: &Store, will_write: bool, jobs: u8) -> Result<Cluster> {
+        Ok(Cluster { errands: Errands::offer(&self, store, will_write, jobs.into())?, ..self })
+    }
+
+    /// How many jobs to have under way, if each process that does any is to have so many.
+    pub fn threads(&self, jobs: usize) -> usize {
+        self.errands.as_ref().map_or(jobs, |it| it.threads(jobs))
+    }
+
+    /// The addresses of the nodes that lead any shard.
+    pub fn leaders(&self) -> Vec<String> {
+        self.leaders.all()
     }
 
     /// The address of a shard's leader, as far as it is known.
@@ -200,7 +220,7 @@ impl Cluster {
     }
 
     /// A client that has had to leave its `node` stays where it has been answered.
-    fn with_client<T>(&self, node: Option<String>, work: impl FnOnce(&mut Client) -> T) -> T {
+    pub fn with_client<T>(&self, node: Option<String>, work: impl FnOnce(&mut Client) -> T) -> T {
         let idle_clients = || self.idle_clients.lock().expect("no holder panics");
         let idle = idle_clients().get_mut(&node).and_then(Vec::pop);
         let mut client = idle.unwrap_or_else(|| {

@@ -158,6 +158,7 @@ impl Backup {
             "{store} is not empty, and holds a backup of another cluster; give --to a new one"
         );
         let cluster = Cluster::new(members, &overview.status, patience).near_leaders(&overview);
+        let cluster = cluster.with_errands(&store, true, args.cluster.jobs)?;
         let (writer, id) = (random() as u32, existing.as_ref().map_or_else(random, |it| it.id));
         let manifest = existing.filter(|_| !is_new).unwrap_or_else(|| {
             Manifest::new(id, overview.status.cluster.clone(), overview.slots.clone(), &down)
@@ -181,7 +182,7 @@ impl Backup {
         });
         let backup = Backup {
             run: take::Backup::new(manifest, writer, LEASE_SECONDS, save),
-            jobs: args.cluster.jobs.into(),
+            jobs: cluster.threads(args.cluster.jobs.into()),
             cluster,
             store,
             saved_at: Mutex::new(Instant::now()),
@@ -318,7 +319,11 @@ impl Backup {
     }
 
     fn copy_all_pages(&self) -> Result<()> {
-        let stage = Stage::new("copied", self.jobs * PINS_PER_JOB, None);
+        let stage = Stage::new(
+            "copied",
+            (self.jobs * PINS_PER_JOB).min(self.jobs.max(MOST_ROUND_THREADS)),
+            None,
+        );
         let jobs = Semaphore::new(self.jobs);
         let copy = |shard| {
             let Some(request) = self.run.page_request(shard) else { return Ok(()) };

@@ -12,6 +12,9 @@ use tallyport_model::control::{ControlRequest, ControlResponse};
 
 use super::{cluster::Cluster, jobs::Stage, scratch::Scratch, store::Store};
 
+/// A node copies the changes of at least so many of its shards in one job.
+const LEAST_NODE_GROUP: usize = 8;
+
 /// Who does the jobs of one stage.
 pub struct Crew<'a> {
     pub files: &'a dyn Files,
@@ -69,11 +72,15 @@ impl Host for Crew<'_> {
         self.stage.run(count, "jobs", |it| finish_now(work(it)))
     }
 
-    async fn run(&self, _near: usize, job: Job) -> Result<Done> {
-        job.run(self).await
+    async fn run(&self, near: usize, job: Job) -> Result<Done> {
+        let do_here = |job: Job| finish_now(job.run(self));
+        match self.cluster.and_then(|it| Some((it, it.errands.as_ref()?))) {
+            Some((cluster, errands)) => errands.run((cluster, self.stage), near, job, do_here),
+            None => do_here(job),
+        }
     }
 
-    /// A group has one leader, and there are about as many groups as threads.
+    /// A group has one leader, and there are about as many groups as threads. But a node writes a pack for each.
     fn group(&self, shards: &[usize]) -> Vec<Vec<usize>> {
         let mut by_leader = BTreeMap::<_, Vec<_>>::new();
         for &shard in shards {
@@ -82,7 +89,9 @@ impl Host for Crew<'_> {
                 .or_default()
                 .push(shard);
         }
-        let size = shards.len().div_ceil(self.stage.threads).max(1);
+        let is_on_nodes = self.cluster.is_some_and(|it| it.errands.is_some());
+        let least = if is_on_nodes { LEAST_NODE_GROUP } else { 1 };
+        let size = shards.len().div_ceil(self.stage.threads).max(least);
         by_leader.values().flat_map(|shards| shards.chunks(size)).map(Vec::from).collect()
     }
 }

@@ -166,8 +166,10 @@ impl Follower<'_> {
     fn stage(&self, marks: &[Mark], from: Mark, to: Mark) -> Result<()> {
         let (follower, segments) =
             (self.standby.follower(), first_segment(&self.reader, from)?..to.segments);
-        let (round, stage) =
-            (Round { follower, from, to, segments }, Stage::new("staged", self.reader.jobs, None));
+        let (round, stage) = (
+            Round { follower, from, to, segments },
+            Stage::new("staged", self.standby.cluster.threads(self.reader.jobs), None),
+        );
         let (crew, catalog) = (
             self.reader.crew(Some(self.standby.cluster), &stage),
             Catalog::new(&self.reader.manifest),

@@ -1,6 +1,7 @@
 //! Which node leads each shard. It is only a hint, since any node passes a request on.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Mutex},
     thread,
     time::Duration,
@@ -33,6 +34,12 @@ impl Leaders {
             }
         });
         Leaders(leaders)
+    }
+
+    /// Every node that leads a shard.
+    pub fn all(&self) -> Vec<String> {
+        let leaders = self.0.lock().expect("no holder panics");
+        BTreeSet::from_iter(leaders.iter().flatten()).into_iter().cloned().collect()
     }
 
     pub fn of(&self, shard: usize) -> Option<String> {

@@ -114,7 +114,8 @@ pub fn choose_with(
         format_time(latest.time)
     );
 
-    let stage = Stage::new("checked", reader.jobs, Some(reader.manifest.bytes()));
+    let threads = cluster.map_or(reader.jobs, |it| it.threads(reader.jobs));
+    let stage = Stage::new("checked", threads, Some(reader.manifest.bytes()));
     let search = Search::run(reader, reader.crew(cluster, &stage), floor, time)?;
     let late = search.first_late.values().map(|it| it.position.previous()).min();
     let last = late.or(cursor).unwrap_or(ceiling);
@@ -129,7 +130,7 @@ pub fn choose_with(
     let retention_cutoff = if until.is_some() { first } else { latest }.retention_cutoff;
     let is_needed = |it: &Summary| it.span.is_some_and(|(first, _)| first <= last);
     let end = search.summaries.iter().rposition(is_needed).map_or(0, |it| it as u64 + 1);
-    let quiet = Stage::silent(reader.jobs);
+    let quiet = Stage::silent(threads);
     Ok(Moment {
         last,
         last_change,

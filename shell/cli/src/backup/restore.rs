@@ -39,6 +39,8 @@ use crate::admin::Admin;
 
 const NOT_EMPTY: &str = "the cluster is not empty: it has keys or outcomes, or part of another \
                          backup or of another moment; restore into a new one";
+/// A shard reads all of its keys before it opens, so many do that side by side.
+const OPENED_AT_ONCE: usize = 256;
 
 #[derive(clap::Args)]
 // The cluster serves nobody yet, so no room is left for trades.
@@ -89,7 +91,11 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
         let mut admin = Admin::among(&members);
         let overview = admin.overview()?;
         let cluster = Cluster::new(members, &overview.status, Patience::new(args.follow));
-        let cluster = cluster.near_leaders(&overview);
+        let cluster = cluster.near_leaders(&overview).with_errands(
+            &reader.store,
+            false,
+            args.cluster.jobs,
+        )?;
         return restore_into(&args, &cluster, &mut admin, reader);
     }
     let moment = check(&args, &reader, None)?;
@@ -175,7 +181,7 @@ fn restore_moment(
 
     // Fill the shards, and then let each serve once it has the expected number of keys.
     let verb = if is_filled { "counted" } else { "restored" };
-    let stage = moment.stage(verb, reader.jobs);
+    let stage = moment.stage(verb, cluster.threads(reader.jobs));
     let (crew, source_slots) = (reader.crew(Some(cluster), &stage), reader.manifest.slots());
     let memory = moment.share_of(args.buffer.0, reader.jobs);
     let fill = |it: usize| {
@@ -202,7 +208,7 @@ fn restore_moment(
             result => result.with_context(unfinished)?,
         }
     }
-    let stage = Stage::new("opened", reader.jobs, None);
+    let stage = Stage::new("opened", reader.jobs.max(OPENED_AT_ONCE), None);
     let crew = reader.crew(Some(cluster), &stage);
     let finish = |it| finish_now(filled.finish(&crew, (id, it), moment.retention_cutoff));
     stage.run(shards.into(), "shards", finish).with_context(unfinished)?;

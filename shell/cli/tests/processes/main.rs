@@ -6,6 +6,7 @@ mod audit_log;
 mod backups;
 mod bad_disks;
 mod bad_input;
+mod buckets;
 mod bulk_loads;
 mod certificates;
 mod client;

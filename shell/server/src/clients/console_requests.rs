@@ -1,7 +1,7 @@
 //! Requests that the console's threads are waiting on.
 //!
 //! A web page asks worker 0 as a client would, under a ticket that no connection can hold. At most
-//! one request is pending for each thread that serves pages.
+//! one request is pending for each thread that serves pages. An [errand](crate::errands) asks in the same way.
 
 use std::sync::{
     Mutex, MutexGuard,

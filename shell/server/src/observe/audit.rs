@@ -73,6 +73,8 @@ fn describe(call: &Call) -> Option<(&'static str, String)> {
     match call {
         Call::Request(request) => describe_request(request),
         Call::Admin { verb, .. } if QUESTIONS.contains(&verb.as_str()) => None,
+        // An order may hold a backup's key.
+        Call::Admin { verb, .. } if verb == crate::errands::VERB => Some(("backup", "job".into())),
         // The first argument is the node's recovery key.
         Call::Admin { verb, arguments, .. } if verb == "with-key" => {
             Some(("cluster", format!("{}, with a key", arguments.get(1..)?.join(" "))))

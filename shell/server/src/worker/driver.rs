@@ -412,6 +412,10 @@ impl Host for Dispatcher {
                 self.send_to_worker(coordinator, mail);
                 return Route::Elsewhere;
             }
+            Call::Admin { verb, arguments, .. } if verb == crate::errands::VERB => {
+                self.node.errands.ask(arguments, users_edition, self.answer_later(ticket));
+                return Route::Elsewhere;
+            }
             Call::Admin { verb, arguments, user } => {
                 let sender = admin_commands::Sender::new(&self.node, &user, users_edition);
                 match admin_commands::parse(&verb, &arguments, sender) {
@@ -586,7 +590,7 @@ impl Dispatcher {
 /// The worker that coordinates a request from a client of this one. A coordinator fetches one page of
 /// history at a time, so only as many of them take such requests as the node has room for pages.
 /// The first worker keeps count of all the pages of backups.
-fn coordinator_of(request: &Request, worker: u16, memory: usize) -> u16 {
+pub fn coordinator_of(request: &Request, worker: u16, memory: usize) -> u16 {
     match request {
         Request::Continuation { request, .. } | Request::ForCluster(_, request) => {
             coordinator_of(request, worker, memory)

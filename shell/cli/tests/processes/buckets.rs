@@ -1,0 +1,143 @@
+//! Backups, restores and standbys whose data goes straight between the nodes and a bucket.
+
+mod server;
+
+use std::{fs, process::Command};
+
+use self::server::Bucket;
+use crate::{
+    harness::{Cluster, Process, Traffic, eventually, fails, succeeds, tallyport},
+    session::Session,
+};
+
+const URL: &str = "s3://backups/shop/week-1";
+
+/// Each node uses the bucket that it is given, under the name `nodeN`.
+fn cluster_allowing(allowed: &str, buckets: &[&Bucket]) -> Cluster {
+    let mut cluster = Cluster::start(buckets.len());
+    let nodes = Vec::from_iter(0..buckets.len());
+    cluster.kill(&nodes);
+    for (node, bucket) in buckets.iter().enumerate() {
+        for (name, value) in bucket.variables(&format!("node{node}")) {
+            cluster.add_variable(node, &format!("{name}={value}"));
+        }
+        cluster.add_flags(node, &format!("--allow-backups s3://other,{allowed}"));
+        cluster.restart(node);
+    }
+    cluster.await_calm();
+    cluster
+}
+
+fn command(bucket: &Bucket, cluster: &Cluster, arguments: &str) -> Command {
+    let mut command = tallyport(&format!("{arguments} --host {}", cluster.hosts().join(",")));
+    command.envs(bucket.variables("command"));
+    command
+}
+
+/// Returns what it has written to standard error.
+#[track_caller]
+fn run(mut command: Command) -> String {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(output.status.success(), "{said}");
+    said
+}
+
+/// Kills the node that next makes such a request, while that request is under way.
+fn kill_amid(cluster: &mut Cluster, bucket: &Bucket, method: &'static str, file: &'static str) {
+    let user = bucket.hold(method, file);
+    let node = user.strip_prefix("node").unwrap().parse().unwrap();
+    cluster.kill(&[node]);
+    bucket.release();
+    cluster.restart(node);
+}
+
+fn is_data(file: &str) -> bool {
+    ["shard-", "pack-", "layer-"].iter().any(|it| file.starts_with(it))
+}
+
+#[test]
+fn no_data_passes_through_a_command_although_nodes_die_in_the_middle_of_their_jobs() {
+    let bucket = Bucket::start();
+    let mut source = cluster_allowing("s3://backups/shop", &[&bucket; 3]);
+    succeeds(source.workload("load peak --players 300"));
+    let mut traffic = Traffic::start(&source, "peak --rate 300 --duration 12 --give-up 60");
+    traffic.await_second(1);
+    bucket.hold_next("PUT", "shard-");
+    let follow = command(&bucket, &source, &format!("backup --to {URL} --follow --interval 200ms"));
+    let mut backup = Process::start(follow, &source.path("backup.log"));
+    kill_amid(&mut source, &bucket, "PUT", "shard-");
+    source.await_status("every replica", |status| status["healthy"] == true);
+    eventually("a checkpoint", || {
+        bucket.users_of("PUT", |it| it.starts_with("changes-")).pop_first()
+    });
+    kill_amid(&mut source, &bucket, "PUT", "pack-");
+    let report = traffic.finish();
+
+    // These are more than a base waits for.
+    let (mut client, value) = (tallyport_client::Client::new(source.hosts()), "v".repeat(1 << 20));
+    let shards = source.await_calm()["shards"]["total"].as_u64().unwrap();
+    for _ in 0..=shards * 16 {
+        client.insist::<()>(redis::cmd("SET").arg(("large", &value))).unwrap();
+        client.insist::<()>(redis::cmd("SET").arg(("large", "small"))).unwrap();
+    }
+    eventually("a base", || bucket.users_of("PUT", |it| it.starts_with("base-")).pop_first());
+
+    let standby = cluster_allowing("s3://backups", &[&bucket; 1]);
+    let follow = command(&bucket, &standby, &format!("restore --from {URL} --follow"));
+    let _follower = Process::start(follow, &standby.path("follower.log"));
+    standby.await_status("a standby", |status| status["restoring"]["standby_as_of"].is_number());
+    client.insist::<()>(redis::cmd("SET").arg(("last", "word"))).unwrap();
+    backup.stop();
+    run(command(&bucket, &standby, "promote"));
+
+    let mut target = cluster_allowing("s3://backups", &[&bucket; 3]);
+    let mut restore = command(&bucket, &target, &format!("restore --from {URL}"));
+    bucket.hold_next_after_check();
+    let restore = restore.spawn().unwrap();
+    kill_amid(&mut target, &bucket, "GET", "shard-");
+    let output = restore.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+
+    for cluster in [&standby, &target] {
+        cluster.await_calm();
+        Session::open(cluster.host(0)).expect("MGET large last", "[small word]");
+        let mut copy = Command::new("cp");
+        copy.arg("-r").args([source.path("records"), cluster.path("records")]);
+        run(copy);
+        assert_eq!(succeeds(cluster.workload("check peak"))["acknowledged"], report["committed"]);
+    }
+    for method in ["PUT", "GET"] {
+        let users = bucket.users_of(method, is_data);
+        let log = fs::read_to_string(source.path("backup.log")).unwrap();
+        assert!(users.len() > 1 && !users.contains("command"), "{method} by {users:?}\n{log}");
+    }
+}
+
+#[test]
+fn a_node_writes_only_where_it_is_allowed_and_only_to_the_commands_own_bucket() {
+    let (bucket, namesake) = (Bucket::start(), Bucket::start());
+    let source = cluster_allowing("s3://backups/shop", &[&namesake]);
+    Session::open(source.host(0)).expect("MSET a 1 b 2 c 3 d 4", "OK");
+    let said = run(command(&namesake, &source, "backup --to s3://backups/shop-2"));
+    assert!(!said.contains("the nodes use"), "{said}");
+    let said = run(command(&bucket, &source, &format!("backup --to {URL}")));
+    assert!(said.contains("check its AWS_ENDPOINT"), "{said}");
+    for bucket in [&bucket, &namesake] {
+        assert_eq!(Vec::from_iter(bucket.users_of("PUT", |_| true)), ["command"]);
+    }
+
+    // Its nodes find none of the files, and a file that has changed is refused whoever reads it.
+    let target = cluster_allowing("s3://backups", &[&namesake]);
+    let restore = || command(&bucket, &target, &format!("restore --from {URL}"));
+    bucket.flip_a_bit_in("shard-");
+    assert!(fails(restore()).contains("is damaged"));
+    bucket.flip_a_bit_in("shard-");
+    run(restore());
+    Session::open(target.host(0)).expect("MGET a b c d", "[1 2 3 4]");
+    for nonsense in
+        ["TALLYPORT JOB", "TALLYPORT JOB 1", "TALLYPORT JOB 1 long ?", "TALLYPORT JOB 1 long AAAA"]
+    {
+        assert!(Session::open(target.host(0)).send(nonsense).starts_with("-ERR"), "{nonsense}");
+    }
+}
