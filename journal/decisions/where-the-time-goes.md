@@ -285,3 +285,15 @@ There were 20 generators, routed clients with `ASYNC` that resend, three zones, 
 | checking, second set | | | | It was stopped unfinished after 150 s, so **that set's answers are unchecked.** The nodes' counters suggest that it spent its first minute on the IDs that the failed runs had left in doubt. |
 
 The network could carry a load in about 75 s [E].
+
+## Four hundred machines, on the grid
+
+### The questions
+
+These were written before any machine was borrowed. The grid has carried only a mesh on real machines, and one machine cannot show 400 nodes on a real network.
+
+1. Do 400 machines of 4 cores carry 600,000 trades a second with all 40 million players? If not, do they compute, send or wait, and who is last?
+2. Should a client route, or keep to one node?
+3. Are the pauses of turns, links and syncs right at that size? They were chosen on one machine.
+4. What does the clock of synced writes cost there?
+5. Does the fleet come back by itself from a restart of every machine?
