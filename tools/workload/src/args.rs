@@ -191,6 +191,10 @@ pub struct Options {
     /// then names any node's cluster-mode port, from which the other nodes are learnt
     #[arg(long, help_heading = "Connections")]
     pub routed: bool,
+    /// With --routed: keep to the leaders of this many slots, whatever a request's keys are, and
+    /// resend to any node. Generators that share a run spread their slots evenly
+    #[arg(long, help_heading = "Connections", value_name = "N", requires = "routed", value_parser = value_parser!(u16).range(1..=16384))]
+    pub homes: Option<u16>,
     /// With --routed, and --async or --multiplex: the threads share their connections, so that each
     /// packet carries more. It is for a cluster with several times as many nodes as there are threads
     #[arg(long, help_heading = "Connections", requires = "routed")]

@@ -252,7 +252,11 @@ fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize
     } else if kinds.contains(&Kind::Read) {
         parts.push(format!("{} for up to {} pipelined reads", count(Kind::Read), cluster.pipeline));
     }
-    let target = if options.routed { "the leader among" } else { "any of" };
+    let target = match options.homes {
+        Some(homes) => &format!("at most {homes} of"),
+        None if options.routed => "the leader among",
+        None => "any of",
+    };
     parts.push(format!("to {target} {} nodes", cluster.hosts()));
     parts.push(if options.plain_ids { "plain IDs" } else { "tagged IDs" }.into());
     parts.extend(options.resend_after.map(|ms| format!("resending after {ms} ms of silence")));

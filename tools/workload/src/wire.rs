@@ -81,8 +81,9 @@ impl Cluster {
             "--shared-connections needs --async or --multiplex"
         );
         let connect = |hosts: &[String]| Client::new(hosts).with_credentials(credentials.clone());
+        let homes = leaders::homes_of(options.share, options.homes.unwrap_or(0));
         let leaders =
-            options.routed.then(|| Leaders::follow(&options.host, connect)).transpose()?;
+            options.routed.then(|| Leaders::follow(&options.host, homes, connect)).transpose()?;
         let names = leaders.as_ref().map_or(&options.host, |leaders| &leaders.hosts).clone();
         let destination = |name: &String| {
             let (tls, login) = (tls.clone(), credentials.login.clone());

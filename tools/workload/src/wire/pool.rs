@@ -11,7 +11,7 @@
 //! is dealt among them.
 //!
 //! With `--routed`, a request goes to the leader of its slot, unless that host has had no connection
-//! for it for a moment.
+//! for it for a moment. With `--homes` too, it goes to the leader of one of a few fixed slots.
 //!
 //! With `--resend-after`, silence is treated as stock clients treat it. A plain connection is closed
 //! and dialled again, and its requests are resent. An `ASYNC` request is sent again on another
@@ -263,7 +263,8 @@ impl<T> Pool<T> {
     }
 
     pub fn submit(&mut self, request: Request<T>, now: Instant) {
-        let host = self.leaders.as_ref().and_then(|leaders| leaders.host(request.command.slot()?));
+        let host = (self.leaders.as_ref())
+            .and_then(|it| it.host(request.command.slot()?, request.resends > 0));
         if let Some((exchange, host)) = self.exchange.as_mut().zip(host)
             && !exchange.owns(host)
         {
