@@ -2,11 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use tallyport_model::{
-    Instant, NodeId,
-    codec::Malformed,
-    frame::{Frame, FramePool},
-};
+use tallyport_model::{Instant, NodeId, codec::Malformed};
 
 use crate::{
     budget::{Budget, Reassembly},
@@ -18,7 +14,7 @@ use crate::{
         REDIAL_GAP, SAMPLE_LIFETIME, SILENCE,
     },
     news::News,
-    packet::{Condition, Head, Item, Parcel, Trail},
+    packet::{Condition, Head, Item},
     probation::Probation,
     queue::Queue,
     round_trip::RoundTrip,
@@ -26,15 +22,6 @@ use crate::{
 
 /// What a queued byte is reckoned to delay a frame by, which is its time at a gigabit a second.
 const NANOS_PER_BYTE: u64 = 8;
-
-/// What packets have brought.
-#[derive(Default)]
-pub(crate) struct Arrivals {
-    pub parcels: Vec<Parcel>,
-    /// The nodes whose reports were new.
-    pub reporters: Vec<NodeId>,
-    pub round_trips: u64,
-}
 
 struct Connection {
     echo: Echo,
@@ -300,20 +287,15 @@ impl Link {
         }
     }
 
-    /// Reads a packet, and adds what it brings to `arrivals`.
-    pub fn read(
-        &mut self,
-        mut packet: &[u8],
-        (news, pool): (&mut News, &mut FramePool),
-        arrivals: &mut Arrivals,
-        now: Instant,
-    ) -> Result<(), Malformed> {
+    /// Takes the head from a packet, and says whether it answers anything new.
+    pub fn read_head(&mut self, packet: &mut &[u8], now: Instant) -> Result<bool, Malformed> {
         let lapse = self.lapse(now);
         let State::Open(connection) = &mut self.state else {
             return Err(Malformed::new("a packet came on a link that is not open"));
         };
-        let (size, head) = (packet.len(), Head::take(&mut packet)?);
-        if connection.echo.hear(head, size, now)? {
+        let (size, head) = (packet.len(), Head::take(packet)?);
+        let answers = connection.echo.hear(head, size, now)?;
+        if answers {
             // mutant: grid_probation
             if let Some(began) = lapse {
                 self.probation.note_lapse(began, now);
@@ -321,36 +303,21 @@ impl Link {
             self.is_trusted = self.probation.is_served(now) && !head.is_shunned;
             self.redial.1 = REDIAL_GAP.0;
             self.heard_around.take_if(|_| self.is_trusted);
-            arrivals.round_trips += 1;
         }
         (self.doubted_at, connection.peer_condition) =
             (connection.echo.doubted_at(), head.condition);
         (connection.peer_keeps, connection.peer_bridges) = (head.is_kept, head.is_bridge);
-        while !packet.is_empty() {
-            let (item, mut body) = Item::take(&mut packet)?;
-            match item {
-                Item::Frame => {
-                    let (trail, mut bytes) = (Trail::take(&mut body)?, pool.take());
-                    bytes.extend_from_slice(body);
-                    arrivals.parcels.push(Parcel { frame: Frame::from_bytes(bytes)?, trail });
-                }
-                Item::Piece => connection.pieces.push(body),
-                Item::LastPiece => {
-                    let trail = Trail::take(&mut body)?;
-                    connection.pieces.push(body);
-                    let frame = connection.pieces.finish().map(Frame::from_bytes).transpose()?;
-                    arrivals.parcels.extend(frame.map(|frame| Parcel { frame, trail }));
-                }
-                Item::Abandon => drop(connection.pieces.finish()),
-                Item::Report => {
-                    arrivals.reporters.extend(news.learn(body)?);
-                    continue;
-                }
-                Item::Padding => continue,
-            }
-            self.used_at = now;
-        }
-        Ok(())
+        Ok(answers)
+    }
+
+    /// What has come of a large frame, on a link that is open.
+    pub fn pieces(&mut self) -> &mut Reassembly {
+        let State::Open(connection) = &mut self.state else { unreachable!("its head was read") };
+        &mut connection.pieces
+    }
+
+    pub fn note_use(&mut self, now: Instant) {
+        self.used_at = now;
     }
 
     /// When its trouble began, if an answer now would end a silence that is the link's own fault.

@@ -24,6 +24,15 @@ impl Links {
         self.peers.binary_search(&peer).ok()
     }
 
+    /// The place of a link that exists, and is probably where it `was`.
+    #[inline]
+    pub fn find_again(&self, peer: NodeId, was: &Cell<usize>) -> usize {
+        if self.peers.get(was.get()) != Some(&peer) {
+            was.set(self.place(peer).expect("routes name only links that exist"));
+        }
+        was.get()
+    }
+
     #[inline]
     pub fn get(&self, peer: NodeId) -> Option<&Link> {
         self.place(peer).map(|place| &self.links[place])

@@ -16,7 +16,7 @@ use std::{collections::VecDeque, iter, mem};
 
 use tallyport_model::{
     Instant, coverage,
-    frame::{Frame, FramePool},
+    frame::{Frame, FramePool, Label},
     records::Record,
     transport::{Handling, QueueLimits},
 };
@@ -42,8 +42,13 @@ struct Lane {
 }
 
 impl Lane {
-    /// Says whether all of the frame was taken.
     #[inline]
+    fn append(&mut self, trail: &Trail, frame: &[u8]) {
+        self.bytes += frame.len();
+        Item::Frame.write(Some(trail), frame, &mut self.items);
+    }
+
+    /// Says whether all of the frame was taken.
     fn push(
         &mut self,
         Parcel { frame, trail }: Parcel,
@@ -54,8 +59,7 @@ impl Lane {
         // mutant: grid_queue_is_bounded
         let Some(frame) = limits.admit(frame, self.bytes) else { return false };
         let taken = frame.size();
-        self.bytes += taken;
-        Item::Frame.write(Some(&trail), frame.as_bytes(), &mut self.items);
+        self.append(&trail, frame.as_bytes());
         pool.put(frame);
         taken == size
     }
@@ -122,8 +126,25 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    /// Says whether all of the frame was taken.
+    /// Copies a frame from wherever it lies, and says whether it could. If not, [push](Queue::push) it.
     #[inline]
+    pub fn copy(
+        &mut self,
+        (label, trail): (&Label, &Trail),
+        frame: &[u8],
+        limits: &QueueLimits,
+        now: Instant,
+    ) -> bool {
+        let is_urgent = label.handling.intersects(Handling::URGENT | Handling::CONTROL);
+        let ready_at = if is_urgent { now } else { now + LONGEST_RIDE_WAIT };
+        self.ready_at = Some(self.ready_at.map_or(ready_at, |it| it.min(ready_at)));
+        self.has_raft |= label.handling.intersects(Handling::RAFT | Handling::CONTROL);
+        let lane = self.lane_for(label, limits).filter(|lane| lane.bytes < limits.busy_backlog);
+        lane.map(|lane| lane.append(trail, frame)).is_some()
+    }
+
+    /// Takes a frame that could not be [copied](Queue::copy). Says whether all of it was taken.
+    #[cold]
     pub fn push(
         &mut self,
         parcel: Parcel,
@@ -131,25 +152,27 @@ impl Queue {
         pool: &mut FramePool,
         now: Instant,
     ) -> bool {
-        let handling = parcel.frame.handling();
-        let is_urgent = handling.intersects(Handling::URGENT | Handling::CONTROL);
-        let ready_at = if is_urgent { now } else { now + LONGEST_RIDE_WAIT };
-        self.ready_at = Some(self.ready_at.map_or(ready_at, |it| it.min(ready_at)));
-        self.has_raft |= handling.intersects(Handling::RAFT | Handling::CONTROL);
-        let appends = handling.contains(Handling::APPEND);
-        if parcel.frame.size() > settings.queues.large_message {
-            return self.push_large(parcel, settings, now);
+        let label = parcel.frame.label();
+        match self.lane_for(&label, &settings.queues) {
+            Some(lane) => lane.push(parcel, &settings.queues, pool),
+            None if label.size > settings.queues.large_message => {
+                self.push_large(parcel, settings, now)
+            }
+            None => self.push_behind_appends(parcel, settings, pool, now),
         }
+    }
+
+    /// A large frame has none, and nor have appends that may have to follow one.
+    #[inline]
+    fn lane_for(&mut self, label: &Label, limits: &QueueLimits) -> Option<&mut Lane> {
+        let appends = label.handling.contains(Handling::APPEND);
         // mutant: grid_appends_keep_order
         if appends && self.has_large() {
-            return self.push_behind_appends(parcel, settings, pool, now);
+            return None;
         }
-        let is_control = handling.contains(Handling::CONTROL) && !appends;
-        if is_control { &mut self.control } else { &mut self.small }.push(
-            parcel,
-            &settings.queues,
-            pool,
-        )
+        let is_control = label.handling.contains(Handling::CONTROL) && !appends;
+        let lane = if is_control { &mut self.control } else { &mut self.small };
+        (label.size <= limits.large_message).then_some(lane)
     }
 
     #[cold]
@@ -266,7 +289,7 @@ impl Queue {
             && let Some(Large { parcel: Parcel { frame, trail }, .. }) = self.large.front()
         {
             let (rest, room) = (&frame.as_bytes()[self.written..], end - packet.len());
-            self.has_sent_bulk |= frame.is_bulk();
+            self.has_sent_bulk |= frame.label().is_bulk();
             self.large_bytes -= rest.len().min(room);
             self.passed = self.passed.saturating_sub(room);
             if rest.len() > room {

@@ -3,6 +3,8 @@
 //! In a whole grid, the first hops of those ways are the dimensions in which the two nodes differ. So
 //! one search serves for that, for uneven and missing cells, and for the way round a dead link.
 
+use std::cell::Cell;
+
 use tallyport_model::{HashMap, NodeId};
 
 use crate::{
@@ -47,8 +49,14 @@ pub(crate) struct Search<'a> {
     pub uses_extra_links: bool,
 }
 
+/// A peer with which ways begin, and where its link was last found.
+pub(crate) struct Relay {
+    pub peer: NodeId,
+    pub place: Cell<usize>,
+}
+
 pub(crate) struct Routes {
-    relays: Vec<NodeId>,
+    relays: Vec<Relay>,
     /// By vertex.
     members: Vec<Way>,
     /// The nodes that only the news names.
@@ -100,24 +108,26 @@ impl Search<'_> {
                 }
             }
         }
-        Routes { relays: peers, members, strangers }
+        let relays = peers.into_iter().map(|peer| Relay { peer, place: Cell::new(0) }).collect();
+        Routes { relays, members, strangers }
     }
 }
 
 impl Routes {
     /// The peers with which the shortest ways to `node` begin, unless those take over `most` hops.
+    #[inline]
     pub fn first_hops(
         &self,
         layout: &Layout,
         node: NodeId,
         most: u8,
-    ) -> impl Iterator<Item = NodeId> {
+    ) -> impl Iterator<Item = &Relay> {
         let way = self.way(layout, node);
         let mut left = if way.hops <= most { way.first } else { 0 };
         std::iter::from_fn(move || {
             let nth = (left != 0).then(|| left.trailing_zeros())?;
             left &= left - 1;
-            Some(self.relays[nth as usize])
+            Some(&self.relays[nth as usize])
         })
     }
 
@@ -139,6 +149,7 @@ impl Routes {
         2 * self.outsiders().count() < self.members.len()
     }
 
+    #[inline]
     fn way(&self, layout: &Layout, node: NodeId) -> Way {
         match layout.vertex(node) {
             Some(vertex) => self.members[vertex as usize],

@@ -2,12 +2,12 @@
 
 mod chores;
 mod forwarding;
+mod reading;
 
 use std::{mem, sync::Arc, vec::Drain};
 
 use tallyport_model::{
     HashSet, Instant, NodeId,
-    codec::Malformed,
     frame::{Frame, FramePool},
     transport::TokenBucket,
 };
@@ -18,10 +18,10 @@ use crate::{
     lateness::LatenessMeter,
     layout::Layout,
     limits::{self, LONGEST_GAP, LONGEST_GAP_PER_LINK, MAP_LAG, NEVER, PACED_LINKS, Settings},
-    link::{Arrivals, Link},
+    link::Link,
     links::Links,
     news::News,
-    packet::{Condition, Parcel, Trail},
+    packet::Condition,
     routes::Routes,
 };
 
@@ -59,9 +59,8 @@ pub struct Transport {
     untold: Vec<LinkNews>,
     counts: Counts,
     pool: FramePool,
-    /// Buffers that are kept between calls.
+    /// A buffer that is kept between calls.
     packet: Vec<u8>,
-    arrivals: Arrivals,
 }
 
 impl Transport {
@@ -92,7 +91,6 @@ impl Transport {
             counts: Counts::default(),
             pool: FramePool::default(),
             packet: Vec::new(),
-            arrivals: Arrivals::default(),
         }
     }
 
@@ -107,35 +105,7 @@ impl Transport {
     /// Takes a frame from one of the node's workers.
     #[inline]
     pub fn send(&mut self, frame: Frame, now: Instant) {
-        self.dispatch(Parcel { frame, trail: Trail::EMPTY }, now);
-    }
-
-    /// Takes a packet from `peer`. After an error the link is down, and the owner must close it.
-    pub fn receive(&mut self, peer: NodeId, packet: &[u8], now: Instant) -> Result<(), Malformed> {
-        let Some(link) = self.links.get_mut(peer) else {
-            return Err(Malformed::new("a packet came from a node that has no link"));
-        };
-        let (was_route, mut arrivals) = (link.is_route(), mem::take(&mut self.arrivals));
-        let result = link.read(packet, (&mut self.news, &mut self.pool), &mut arrivals, now);
-        if link.is_route() != was_route {
-            (self.routes, self.chores_at) = (None, now);
-            // mutant: grid_probation_reroutes_queue
-            if !link.is_trusted() {
-                link.queue.take_all().into_parcels().for_each(|parcel| self.forward(parcel, now));
-            }
-        }
-        self.lateness.measure.queueing.samples += mem::take(&mut arrivals.round_trips);
-        for reporter in arrivals.reporters.drain(..) {
-            self.links.touch_all();
-            self.note_sign_of_life(reporter, peer, now);
-        }
-        if result.is_err() {
-            arrivals.parcels.clear();
-            self.link_down(peer, now);
-        }
-        arrivals.parcels.drain(..).for_each(|parcel| self.accept(parcel, peer, now));
-        self.arrivals = arrivals;
-        result
+        self.dispatch(frame, now);
     }
 
     /// Bytes have come from `peer` that leave a packet unfinished. It is told so, or it could take a

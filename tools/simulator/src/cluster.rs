@@ -626,7 +626,7 @@ impl Cluster {
                     Arrival::Stray(Stray { from, to, node, frame, sync_counts }),
                 );
             }
-            if piece.frame.is_bulk() && !fate.takes_links {
+            if piece.frame.label().is_bulk() && !fate.takes_links {
                 self.post(from, 0, Input::Links(LinkNews::SentBulk));
             }
         }

@@ -10,8 +10,11 @@
 //! workers of a node and between nodes. It may be lost, delayed, reordered or delivered twice, as a
 //! whole or record by record.
 
+mod label;
+
 use std::fmt;
 
+pub use self::label::Label;
 use crate::{
     Endpoint, NodeId, Pressure, Timestamp,
     codec::Malformed,
@@ -102,11 +105,8 @@ impl Frame {
     /// The frame that fills `bytes` exactly.
     #[inline]
     pub fn from_bytes(bytes: Vec<u8>) -> Result<Frame, Malformed> {
-        let frame = Frame(bytes);
-        let is_sound = frame.0.len() >= HEAD_BYTES
-            && u32::from_le_bytes(field(frame.head(), at::LENGTH)) as usize == frame.0.len()
-            && Timestamp::checked(frame.word(at::CLOCK)).is_some();
-        if is_sound { Ok(frame) } else { Err(Malformed::new("a frame's head makes no sense")) }
+        Label::read(&bytes)?;
+        Ok(Frame(bytes))
     }
 
     /// All of it, as it travels.

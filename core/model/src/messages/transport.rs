@@ -11,7 +11,11 @@ mod handling;
 use std::time::Duration;
 
 pub use self::handling::Handling;
-use crate::{Endpoint, GroupId, Instant, frame::Frame, records::Record};
+use crate::{
+    Endpoint, GroupId, Instant,
+    frame::{Frame, Label},
+    records::Record,
+};
 
 /// The body of a page of history begins with its variant and the ID of its query.
 const QUERY_BYTES: usize = 17;
@@ -136,14 +140,17 @@ impl Record<'_> {
     }
 }
 
-impl Frame {
-    /// Whether it is part of a transfer that may fill a healthy link: a large value or a snapshot,
+impl Label {
+    /// Whether its frame is part of a transfer that may fill a healthy link: a large value or a snapshot,
     /// as opposed to a batch of ordinary requests.
+    #[inline]
     pub fn is_bulk(&self) -> bool {
-        let is_chunk = self.handling().contains(Handling::SNAPSHOT_CHUNK);
-        self.size() > if is_chunk { QueueLimits::SERVER.large_message } else { BULK_MESSAGE }
+        let is_chunk = self.handling.contains(Handling::SNAPSHOT_CHUNK);
+        self.size > if is_chunk { QueueLimits::SERVER.large_message } else { BULK_MESSAGE }
     }
+}
 
+impl Frame {
     /// A hash of its messages and their addresses, which it shares with its resends.
     pub fn fingerprint(&self) -> u64 {
         use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

@@ -1,13 +1,21 @@
 //! Choosing a frame's next hop.
 
-use tallyport_model::{Instant, NodeId, coverage, transport::Handling};
+use std::borrow::Cow;
+
+use tallyport_model::{
+    Instant, NodeId,
+    codec::Malformed,
+    coverage,
+    frame::{Frame, Label},
+    transport::Handling,
+};
 
 use super::{KnownRoutes, Transport};
 use crate::{
     limits::{DOUBTING_HOPS, IDLE, MAX_HOPS},
     link::Link,
-    packet::Parcel,
-    routes::{Routes, Search},
+    packet::{Parcel, Trail},
+    routes::{Relay, Routes, Search},
 };
 
 /// No election should need a relay, and no relay should carry a transfer that can go round it.
@@ -15,53 +23,80 @@ const DIRECT: Handling =
     Handling::RAFT.union(Handling::EXPORTED_PAGE).union(Handling::HISTORY_PAGE);
 
 impl Transport {
-    /// Takes a frame from the link to `peer`.
+    /// Takes a frame from the link to `peer`. It gets a buffer of its own only if it is for this node,
+    /// or is too large to be copied straight to its next link.
     #[inline]
-    pub(super) fn accept(&mut self, Parcel { frame, trail }: Parcel, peer: NodeId, now: Instant) {
-        let route = frame.route();
-        if route.to.node == self.node {
-            if route.from.node != peer {
-                self.note_sign_of_life(route.from.node, peer, now);
+    pub(super) fn accept(
+        &mut self,
+        (frame, trail): (Cow<[u8]>, Trail),
+        peer: NodeId,
+        now: Instant,
+    ) -> Result<(), Malformed> {
+        let label = Label::read(&frame)?;
+        if label.to == self.node {
+            if label.from != peer {
+                self.note_sign_of_life(label.from, peer, now);
             }
-            return self.deliveries.push((frame, trail.hop()));
+            let frame = self.own(frame)?;
+            self.deliveries.push((frame, trail.hop()));
+            return Ok(());
         }
-        self.counts.relayed += frame.record_count() as u64;
-        match trail.through(self.node) {
-            Some(trail) => self.forward(Parcel { frame, trail }, now),
-            None => self.counts.unroutable += 1,
+        self.counts.relayed += u64::from(label.records);
+        let onward = trail.through(self.node);
+        let way = onward.and_then(|trail| Some((self.next_link(&label, &trail, now)?, trail)));
+        let Some((place, trail)) = way else {
+            self.counts.unroutable += 1;
+            return Ok(());
+        };
+        if !self.links.queue_at(place).copy((&label, &trail), &frame, &self.settings.queues, now) {
+            let frame = self.own(frame)?;
+            self.push(place, Parcel { frame, trail }, now);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn own(&mut self, frame: Cow<[u8]>) -> Result<Frame, Malformed> {
+        match frame {
+            Cow::Borrowed(mut bytes) => Frame::take(&mut bytes, &mut self.pool),
+            Cow::Owned(bytes) => Frame::from_bytes(bytes),
         }
     }
 
     /// Takes a frame from a worker. If the grid has no way for it and never will, it waits for a dial.
     #[inline]
-    pub(super) fn dispatch(&mut self, parcel: Parcel, now: Instant) {
-        let to = parcel.frame.route().to.node;
-        if to == self.node {
-            return self.deliveries.push((parcel.frame, 0));
+    pub(super) fn dispatch(&mut self, frame: Frame, now: Instant) {
+        let (label, trail) = (frame.label(), Trail::EMPTY);
+        if label.to == self.node {
+            return self.deliveries.push((frame, 0));
         }
-        let place = self.next_link(&parcel, now).or_else(|| {
+        let place = self.next_link(&label, &trail, now).or_else(|| {
             // mutant: grid_dials_non_members
-            self.is_off_grid(to).then(|| self.want(to, now))
+            self.is_off_grid(label.to).then(|| self.want(label.to, now))
         });
-        self.enqueue(place, parcel, now);
+        self.enqueue(place, Parcel { frame, trail }, now);
     }
 
-    #[inline]
+    /// Finds another way for a frame that had been queued.
     pub(super) fn forward(&mut self, parcel: Parcel, now: Instant) {
-        let place = self.next_link(&parcel, now);
+        let place = self.next_link(&parcel.frame.label(), &parcel.trail, now);
         self.enqueue(place, parcel, now);
     }
 
     #[inline]
-    fn enqueue(&mut self, place: Option<usize>, parcel: Parcel, now: Instant) {
-        match place {
-            Some(place) => {
-                let is_whole =
-                    self.links.queue_at(place).push(parcel, &self.settings, &mut self.pool, now);
-                self.counts.refused += u64::from(!is_whole);
-            }
-            None => self.counts.unroutable += 1,
+    fn enqueue(&mut self, place: Option<usize>, Parcel { frame, trail }: Parcel, now: Instant) {
+        let Some(place) = place else { return self.counts.unroutable += 1 };
+        let queue = self.links.queue_at(place);
+        match queue.copy((&frame.label(), &trail), frame.as_bytes(), &self.settings.queues, now) {
+            true => self.pool.put(frame),
+            false => self.push(place, Parcel { frame, trail }, now),
         }
+    }
+
+    #[cold]
+    fn push(&mut self, place: usize, parcel: Parcel, now: Instant) {
+        let is_whole = self.links.queue_at(place).push(parcel, &self.settings, &mut self.pool, now);
+        self.counts.refused += u64::from(!is_whole);
     }
 
     /// Has the link to `peer` dialled and kept for a while, and returns its place.
@@ -74,23 +109,22 @@ impl Transport {
     }
 
     #[inline]
-    fn next_link(&mut self, parcel: &Parcel, now: Instant) -> Option<usize> {
-        let (frame, route) = (&parcel.frame, parcel.frame.route());
-        let mut direct = self.links.place(route.to.node);
+    fn next_link(&mut self, label: &Label, trail: &Trail, now: Instant) -> Option<usize> {
+        let mut direct = self.links.place(label.to);
         let mut is_usable = direct.is_some_and(|it| self.links.at(it).is_route());
-        let needs_direct = || frame.handling().intersects(DIRECT) || frame.is_bulk();
+        let needs_direct = || label.handling.intersects(DIRECT) || label.is_bulk();
         // mutant: grid_raft_is_direct
-        if !is_usable && route.from.node == self.node && needs_direct() {
-            let place = self.want(route.to.node, now);
+        if !is_usable && label.from == self.node && needs_direct() {
+            let place = self.want(label.to, now);
             (direct, is_usable) = (Some(place), self.links.at(place).is_trusted());
         }
         let relay = match direct.map(|it| self.links.at(it)) {
             Some(link) if is_usable => {
                 // mutant: grid_goes_round_doubted_links
-                if link.is_failing(&self.pace, now) && self.may_go_round(link, parcel) {
+                if link.is_failing(&self.pace, now) && self.may_go_round(link, label, trail) {
                     coverage::reached("links: a frame goes round a link that is in doubt");
                     self.find_routes();
-                    self.sidestep(parcel, now)
+                    self.sidestep(label, trail, now)
                 } else {
                     return direct;
                 }
@@ -99,7 +133,7 @@ impl Transport {
             link => {
                 direct = direct.filter(|_| link.is_some_and(|link| !link.is_closed()));
                 let is_trusted = link.is_some_and(|link| !link.is_failing(&self.pace, now));
-                let relay = self.next_relay(parcel, now);
+                let relay = self.next_relay(label, trail, now);
                 relay.filter(|&place| !is_trusted || !self.is_late(place, now))
             }
         };
@@ -108,20 +142,22 @@ impl Transport {
 
     /// The peer may only be paused, so a frame does not try many relays, and a large one tries none.
     #[cold]
-    fn may_go_round(&self, link: &Link, Parcel { frame, trail }: &Parcel) -> bool {
-        let must_follow = frame.handling().contains(Handling::APPEND) && link.queue.has_large();
-        let is_large = frame.size() > self.settings.queues.large_message;
+    fn may_go_round(&self, link: &Link, label: &Label, trail: &Trail) -> bool {
+        let must_follow = label.handling.contains(Handling::APPEND) && link.queue.has_large();
+        let is_large = label.size > self.settings.queues.large_message;
         trail.hop() < DOUBTING_HOPS && !is_large && !must_follow
     }
 
-    fn next_relay(&mut self, parcel: &Parcel, now: Instant) -> Option<usize> {
+    fn next_relay(&mut self, label: &Label, trail: &Trail, now: Instant) -> Option<usize> {
         self.find_routes();
-        let (routes, to) = (&self.routes.as_ref()?.shortest, parcel.frame.route().to.node);
-        match self.best_relay(routes, parcel, now) {
+        let (routes, to) = (&self.routes.as_ref()?.shortest, label.to);
+        match self.best_relay(routes, label, trail, now) {
             // mutant: grid_sidesteps
-            Some(place) if self.is_late(place, now) => self.sidestep(parcel, now).or(Some(place)),
-            None if !parcel.trail.is_empty() && routes.reaches(&self.layout, to) => {
-                self.detour(parcel, now)
+            Some(place) if self.is_late(place, now) => {
+                self.sidestep(label, trail, now).or(Some(place))
+            }
+            None if !trail.is_empty() && routes.reaches(&self.layout, to) => {
+                self.detour(label, trail, now)
             }
             best => best,
         }
@@ -129,7 +165,7 @@ impl Transport {
 
     /// A longer way, for a frame whose shortest ways all begin with late links.
     #[cold]
-    fn sidestep(&mut self, parcel: &Parcel, now: Instant) -> Option<usize> {
+    fn sidestep(&mut self, label: &Label, trail: &Trail, now: Instant) -> Option<usize> {
         let is_late =
             |link: &Link| link.is_route() && link.gauge(&self.pace).is_late(&self.pace, now);
         let late = self.links.peers(is_late);
@@ -138,18 +174,17 @@ impl Transport {
             let routes = Search { avoided: &late, ..self.search() }.run();
             self.routes.as_mut()?.round_late = Some((late, routes));
         }
-        self.best_relay(&self.routes.as_ref()?.round_late.as_ref()?.1, parcel, now)
+        self.best_relay(&self.routes.as_ref()?.round_late.as_ref()?.1, label, trail, now)
     }
 
     /// A way for a frame whose shortest ways all lead back, since this node and the last disagree.
     #[cold]
-    fn detour(&mut self, parcel: &Parcel, now: Instant) -> Option<usize> {
+    fn detour(&mut self, label: &Label, trail: &Trail, now: Instant) -> Option<usize> {
         // mutant: grid_detours
         if self.searches.try_take(now) {
-            let avoided =
-                Vec::from_iter(parcel.trail.relays().chain([parcel.frame.route().from.node]));
+            let avoided = Vec::from_iter(trail.relays().chain([label.from]));
             let routes = Search { avoided: &avoided, ..self.search() }.run();
-            return self.best_relay(&routes, parcel, now);
+            return self.best_relay(&routes, label, trail, now);
         }
         None
     }
@@ -159,21 +194,29 @@ impl Transport {
         self.links.gauge_at(place, &self.pace).is_late(&self.pace, now)
     }
 
-    fn best_relay(&self, routes: &Routes, parcel: &Parcel, now: Instant) -> Option<usize> {
-        let (route, trail, pace) = (parcel.frame.route(), &parcel.trail, &self.pace);
+    fn best_relay(
+        &self,
+        routes: &Routes,
+        label: &Label,
+        trail: &Trail,
+        now: Instant,
+    ) -> Option<usize> {
+        let pace = &self.pace;
         // Appends keep to one way while it works, since they must keep their order.
-        let keeps_order = parcel.frame.handling().contains(Handling::APPEND);
+        let keeps_order = label.handling.contains(Handling::APPEND);
         let mut best = None;
-        for peer in routes.first_hops(&self.layout, route.to.node, MAX_HOPS + 1 - trail.hop()) {
+        for Relay { peer, place } in
+            routes.first_hops(&self.layout, label.to, MAX_HOPS + 1 - trail.hop())
+        {
             // mutant: grid_never_returns
-            if peer == route.from.node || trail.relays().any(|relay| relay == peer) {
+            if *peer == label.from || trail.relays().any(|relay| relay == *peer) {
                 continue;
             }
-            let place = self.links.place(peer).expect("routes name only links that exist");
+            let place = self.links.find_again(*peer, place);
             let gauge = self.links.gauge_at(place, pace);
             let delay = if keeps_order { 0 } else { gauge.delay(pace, now) };
             // mutant: grid_spares_weak_relays
-            let rank = (gauge.is_late(pace, now), gauge.is_weak, delay, peer.0 ^ route.to.node.0);
+            let rank = (gauge.is_late(pace, now), gauge.is_weak, delay, peer.0 ^ label.to.0);
             if best.is_none_or(|(least, _)| rank < least) {
                 best = Some((rank, place));
             }
