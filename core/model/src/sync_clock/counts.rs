@@ -27,7 +27,7 @@ const PAGE: usize = 1 << u8::BITS;
 /// Every count that is heard is kept, whether or not the map names its node yet. It is raised before any
 /// message that depends on it is handed to another thread, so the hand-over orders the two.
 pub struct SyncCounts {
-    pages: [OnceLock<Box<[OnceLock<Slot>; PAGE]>>; PAGE],
+    pages: [OnceLock<Box<Page>>; PAGE],
     /// Locked only when a link first mentions a node.
     numbers: Mutex<BTreeMap<NodeId, u16>>,
     /// The size of that.
@@ -52,13 +52,45 @@ pub enum LostWrite {
     InLaterRun,
 }
 
-struct Slot {
+/// Every packet reads every count, so those lie side by side.
+struct Page {
+    counts: [AtomicU64; PAGE],
+    have_left: [AtomicBool; PAGE],
+    owners: [OnceLock<Owner>; PAGE],
+}
+
+struct Owner {
     node: NodeId,
-    count: AtomicU64,
     /// What was known before the count last crossed a gap.
     former_count: AtomicU64,
     was_member: AtomicBool,
-    has_left: AtomicBool,
+}
+
+/// A place in a page that has been taken.
+struct Slot<'a> {
+    node: NodeId,
+    count: &'a AtomicU64,
+    former_count: &'a AtomicU64,
+    was_member: &'a AtomicBool,
+    has_left: &'a AtomicBool,
+}
+
+impl Page {
+    #[cold]
+    fn new() -> Box<Page> {
+        Box::new(Page {
+            counts: [const { AtomicU64::new(0) }; _],
+            have_left: [const { AtomicBool::new(false) }; _],
+            owners: [const { OnceLock::new() }; _],
+        })
+    }
+
+    #[inline]
+    fn slot(&self, nth: usize) -> Option<Slot<'_>> {
+        let Owner { node, former_count, was_member } = self.owners[nth].get()?;
+        let (count, has_left) = (&self.counts[nth], &self.have_left[nth]);
+        Some(Slot { node: *node, count, former_count, was_member, has_left })
+    }
 }
 
 #[derive(Default)]
@@ -119,22 +151,29 @@ impl SyncCounts {
             return Some(number);
         }
         let number = u16::try_from(numbers.len()).ok()?;
-        let (count, former_count, was_member, has_left) = Default::default();
-        self.place(number).get_or_init(|| Slot { node, count, former_count, was_member, has_left });
+        let ((page, nth), (former_count, was_member)) = (self.place(number), Default::default());
+        page.owners[nth].get_or_init(|| Owner { node, former_count, was_member });
         numbers.insert(node, number);
         self.taken.store(numbers.len(), Release);
         Some(number)
     }
 
     #[inline]
-    fn place(&self, number: u16) -> &OnceLock<Slot> {
-        let [page, slot] = number.to_be_bytes().map(usize::from);
-        &self.pages[page].get_or_init(|| Box::new([const { OnceLock::new() }; PAGE]))[slot]
+    fn place(&self, number: u16) -> (&Page, usize) {
+        let [page, nth] = number.to_be_bytes().map(usize::from);
+        (self.pages[page].get_or_init(Page::new), nth)
     }
 
-    fn slots(&self) -> impl Iterator<Item = (u16, &Slot)> {
-        let places = self.pages.iter().map_while(OnceLock::get).flat_map(|page| page.iter());
-        (0..=u16::MAX).zip(places.map_while(OnceLock::get))
+    #[inline]
+    fn slot(&self, number: u16) -> Option<Slot<'_>> {
+        let (page, nth) = self.place(number);
+        page.slot(nth)
+    }
+
+    fn slots(&self) -> impl Iterator<Item = (u16, Slot<'_>)> {
+        let pages = self.pages.iter().map_while(OnceLock::get);
+        let places = pages.flat_map(|page| (0..PAGE).map(|nth| page.slot(nth)));
+        (0..=u16::MAX).zip(places.map_while(|slot| slot))
     }
 
     /// Forgets the counts of the nodes that have left this map.
@@ -149,15 +188,15 @@ impl SyncCounts {
     /// Learns of a count. Most are known already, and then the cache line stays shared.
     #[inline]
     pub fn raise(&self, slot: u16, count: u64) {
-        let known = self.place(slot).get().map_or(0, |slot| slot.count.load(Relaxed));
-        if count > known || slot == SyncCounts::OWN {
+        let (page, nth) = self.place(slot);
+        if count > page.counts[nth].load(Relaxed) || slot == SyncCounts::OWN {
             self.learn(slot, count);
         }
     }
 
     fn learn(&self, slot: u16, count: u64) {
         let is_own = slot == SyncCounts::OWN;
-        let Some(slot) = self.place(slot).get() else { return };
+        let Some(slot) = self.slot(slot) else { return };
         let known = slot.count.load(Relaxed);
         if is_own && !(self.opening_gap.end..=known).contains(&count) && self.has_lost(count) {
             let lost = match count.checked_sub(self.opening_gap.start) {
@@ -183,20 +222,29 @@ impl SyncCounts {
 
     /// Whose count is in a slot that is taken.
     pub fn node(&self, slot: u16) -> NodeId {
-        self.place(slot).get().expect("the slot is taken").node
+        self.slot(slot).expect("the slot is taken").node
     }
 
     /// What the links pass on for a slot, which is zero if its node has left.
-    #[inline]
     pub fn count(&self, slot: u16) -> u64 {
-        let slot = self.place(slot).get().filter(|slot| !slot.has_left.load(Relaxed));
-        slot.map_or(0, |slot| slot.count.load(Relaxed))
+        let [count] = self.row(slot);
+        count
+    }
+
+    /// The same for `N` slots. That is a power of two up to 256, and the first slot is a multiple of it.
+    #[inline]
+    pub fn row<const N: usize>(&self, first: u16) -> [u64; N] {
+        let (page, first) = self.place(first);
+        let (counts, have_left) = (&page.counts[first..][..N], &page.have_left[first..][..N]);
+        std::array::from_fn(|nth| {
+            counts[nth].load(Relaxed) * u64::from(!have_left[nth].load(Relaxed))
+        })
     }
 
     /// The last count that was heard of a node before its latest run, or zero. A link to that node passes
     /// it on first, since the latest count would hide that the node has lost this write.
     pub fn former_count(&self, slot: u16) -> u64 {
-        self.place(slot).get().map_or(0, |slot| slot.former_count.load(Relaxed))
+        self.slot(slot).map_or(0, |slot| slot.former_count.load(Relaxed))
     }
 
     /// The count of the latest such write of which some node has told this one, or zero.
@@ -223,7 +271,7 @@ impl SyncCounts {
     /// Stamps a write, which gets a new count only if it has entries. So an old disk whose replicas all
     /// stay silent leaves no trace in the others' clocks, and the right one can be put back.
     pub fn stamp(&self, has_entries: bool) -> Stamp {
-        let slot = self.place(SyncCounts::OWN).get().expect("a run has begun");
+        let slot = self.slot(SyncCounts::OWN).expect("a run has begun");
         let mut own = self.own.lock().expect("not poisoned");
         // The others know a count of a lost run, which began at a later wall time than this one.
         let heard = slot.count.load(Relaxed);

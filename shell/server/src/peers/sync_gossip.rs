@@ -21,67 +21,86 @@ use tallyport_model::{
 const ROW: usize = 32;
 const MAX_SLOTS: usize = 1 << u16::BITS;
 
+type Row = [u64; ROW];
+
 pub struct GossipSender {
     counts: Arc<SyncCounts>,
     /// The node at the other end, and its slot once it has one.
     peer: (Option<NodeId>, Option<u16>),
-    /// By slot.
-    sent: Vec<u64>,
+    /// How many slots it has looked at, and what it has sent of each.
+    slots: usize,
+    sent: Vec<Row>,
 }
 
 impl GossipSender {
     pub fn new(counts: Arc<SyncCounts>, peer: Option<NodeId>) -> GossipSender {
-        GossipSender { counts, peer: (peer, None), sent: Vec::new() }
+        GossipSender { counts, peer: (peer, None), slots: 0, sent: Vec::new() }
     }
 
     pub fn append_to(&mut self, frame: &mut Vec<u8>) {
-        let GossipSender { counts, peer: (peer, peer_slot), sent } = self;
-        let slots = counts.slot_count();
-        for slot in (sent.len()..slots).map(|slot| slot as u16) {
+        let GossipSender { counts, peer: (peer, peer_slot), slots, sent } = self;
+        let known = std::mem::replace(slots, counts.slot_count());
+        for slot in (known..*slots).map(|slot| slot as u16) {
             if Some(counts.node(slot)) == *peer {
                 *peer_slot = Some(slot);
             }
         }
-        sent.resize(slots, 0);
+        sent.resize(slots.div_ceil(ROW), [0; ROW]);
         // The peer's latest count is read first, so that the former one is no older than it.
         let (latest, former) =
             peer_slot.map_or((0, 0), |slot| (counts.count(slot), counts.former_count(slot)));
-        let peer_slot = *peer_slot;
-        let of_peer = |slot, count, other| if Some(slot) == peer_slot { count } else { other };
-        if latest > 0 && peer_slot.is_some_and(|slot| former > sent[usize::from(slot)]) {
-            append_table(counts, sent, |slot| of_peer(slot, former, 0), frame);
+        let peer_slot = peer_slot.map(usize::from);
+        let with_peers = |first, mut row: Row, count| {
+            if let Some(slot) = peer_slot.filter(|slot| slot / ROW * ROW == usize::from(first)) {
+                row[slot % ROW] = count;
+            }
+            row
+        };
+        if latest > 0 && peer_slot.is_some_and(|slot| former > sent[slot / ROW][slot % ROW]) {
+            append_table(
+                counts,
+                (sent, *slots),
+                |first| with_peers(first, [0; ROW], former),
+                frame,
+            );
         }
-        append_table(counts, sent, |slot| of_peer(slot, latest, counts.count(slot)), frame);
+        let target = |first| with_peers(first, counts.row(first), latest);
+        append_table(counts, (sent, *slots), target, frame);
         frame.push(0);
     }
 }
 
-/// Brings what has been `sent` up to the `target` of each slot. With no rise, it appends nothing.
+/// Brings what has been `sent` of so many slots up to the `target` of each row. With no rise, it appends nothing.
 fn append_table(
     counts: &SyncCounts,
-    sent: &mut [u64],
-    target: impl Fn(u16) -> u64,
+    (sent, slots): (&mut [Row], usize),
+    target: impl Fn(u16) -> Row,
     frame: &mut Vec<u8>,
 ) {
     let (start, mut has_news) = (frame.len(), false);
-    codec::encode_into(&sent.len(), frame);
-    for (first, sent) in (0..MAX_SLOTS).step_by(ROW).zip(sent.chunks_mut(ROW)) {
-        let (mut rises, mut all, mut firsts) = ([0; ROW], 0, 0u32);
-        for (nth, (sent, rise)) in sent.iter_mut().zip(&mut rises).enumerate() {
-            *rise = target((first + nth) as u16).saturating_sub(*sent);
-            firsts |= u32::from(*sent == 0 && *rise > 0) << nth;
-            (*sent, all) = (*sent + *rise, all | *rise);
+    codec::encode_into(&slots, frame);
+    for (first, sent) in (0..slots).step_by(ROW).zip(sent) {
+        // A slot that has just been taken waits for the next frame.
+        let (mut rises, used) = (target(first as u16), ROW.min(slots - first));
+        rises[used..].fill(0);
+        // Counts are below 2^63, so the signs say which is larger, and these loops need no branch.
+        let (mut all, mut any_first) = (0, 0);
+        for (sent, rise) in sent.iter_mut().zip(&mut rises) {
+            let difference = rise.wrapping_sub(*sent);
+            *rise = difference & (difference >> 63).wrapping_sub(1);
+            any_first |= sent.wrapping_sub(1) & rise.wrapping_neg();
+            (*sent, all) = (sent.wrapping_add(*rise), all | *rise);
         }
         let width = u64::BITS - all.leading_zeros();
         frame.push(width as u8);
         if width > 0 {
             has_news = true;
-            pack(&rises[..sent.len()], width, frame);
+            pack(&rises[..used], width, frame);
         }
-        while firsts != 0 {
-            let slot = first as u16 + firsts.trailing_zeros() as u16;
-            codec::encode_into(&counts.node(slot), frame);
-            firsts &= firsts - 1;
+        if any_first >> 63 == 1 {
+            for nth in (0..used).filter(|&nth| rises[nth] > 0 && rises[nth] == sent[nth]) {
+                codec::encode_into(&counts.node((first + nth) as u16), frame);
+            }
         }
     }
     if !has_news {
@@ -142,11 +161,7 @@ fn receive_row(
         return Ok(());
     }
     let packed = bytes.split_off(..(heard.len() * width).div_ceil(8)).ok_or_else(cut_short)?;
-    let mut padded = [0; (ROW + 2) * size_of::<u64>()];
-    padded[..packed.len()].copy_from_slice(packed);
-    for (nth, (heard, own_slot)) in heard.iter_mut().zip(own_slots).enumerate() {
-        let window = padded[nth * width / 8..].first_chunk().expect("it is padded");
-        let rise = (u128::from_le_bytes(*window) >> (nth * width % 8)) as u64 & ((1 << width) - 1);
+    for (rise, (heard, own_slot)) in unpack(packed, width).zip(heard.iter_mut().zip(own_slots)) {
         if *heard == 0 {
             if rise == 0 {
                 continue;
@@ -155,7 +170,7 @@ fn receive_row(
             *own_slot = found.ok_or_else(|| Malformed::new("too many nodes have counts"))?;
         }
         // Counts follow the wall time, and must leave their owner room to go on.
-        *heard += rise;
+        *heard = heard.wrapping_add(rise);
         if i64::try_from(*heard).is_err() {
             return Err(Malformed::new("a count of writes is too high"));
         }
@@ -164,6 +179,25 @@ fn receive_row(
         }
     }
     Ok(())
+}
+
+/// The rises of a row, followed by zeros.
+fn unpack(packed: &[u8], width: usize) -> impl Iterator<Item = u64> {
+    let (words, rest) = packed.as_chunks();
+    let last = rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+    let mut words = words.iter().map(|word| u64::from_le_bytes(*word)).chain([last]);
+    let (mask, mut word, mut left) = ((1 << width) - 1, 0u64, 0);
+    std::iter::repeat_with(move || {
+        let mut rise = word;
+        if left < width {
+            let next = words.next().unwrap_or(0);
+            rise |= next << left;
+            (word, left) = (next >> (width - left), left + 64 - width);
+        } else {
+            (word, left) = (word >> width, left - width);
+        }
+        rise & mask
+    })
 }
 
 #[cfg(test)]
