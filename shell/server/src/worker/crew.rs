@@ -20,7 +20,7 @@ use std::{
 use rustix::event::{PollFd, PollFlags};
 use tallyport_model::Instant;
 
-use super::{driver::Driver, watchdog::TurnCounter};
+use super::{driver::Driver, pacing::LONGEST_INTERVAL, watchdog::TurnCounter};
 use crate::{mail::Mail, mailbox::await_any, peers::Plane, shared::Shared};
 
 /// How long turns may hold up the links before the standby runs them.
@@ -175,12 +175,14 @@ impl<'a> Crew<'a> {
         }
     }
 
-    /// Runs these planes once, and waits until one of them needs it again.
+    /// Runs these planes once, and waits until one of them needs it again. Workers that are late are
+    /// often short of cores, so it takes no more turns than they would.
     fn run_links(&self, planes: &[&Plane]) {
         if !planes.iter().all(|plane| plane.read() && plane.write(self.node.now())) {
             // A worker has one, and will do the rest when it next has a core.
             return thread::park_timeout(PATIENCE);
         }
+        thread::sleep(LONGEST_INTERVAL);
         let now = self.node.now();
         let limit = planes.iter().map(|plane| plane.due() - now).fold(PATIENCE, Ord::min);
         let pollers = planes.iter().map(|it| PollFd::from_borrowed_fd(it.poller(), PollFlags::IN));
