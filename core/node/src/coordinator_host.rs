@@ -42,6 +42,8 @@ pub(crate) struct CoordinatorHost {
     pub lifetime_check: LifetimeCheck,
     /// The share of its time for which the worker has lately been computing.
     pub utilization: f32,
+    /// Until then, the worker's own want of a core may be what makes its links late.
+    pub denied_until: Instant,
     script_time: ScriptTime,
     pub publisher: Publisher,
     pub receiver: Receiver,
@@ -95,6 +97,7 @@ impl CoordinatorHost {
             arrivals: Vec::new(),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             utilization: 0.0,
+            denied_until: Instant(0),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
             publisher: Publisher::new(endpoint, incarnation, doubts),
             receiver: Receiver::new(may_be_new),
@@ -291,8 +294,10 @@ impl CoordinatorHost {
     fn sweep(&mut self, router: &mut Router) {
         let (queueing, millis) =
             (router.lateness.queueing, |ms: u16| Duration::from_millis(ms.into()));
+        // Sending less would not bring a core back, so only what its peers find too counts then.
+        let most = if router.now() < self.denied_until { queueing.lateness_ms } else { u16::MAX };
         self.coordinator.set_link_wait(LinkWait {
-            mean: queueing.is_current.then_some(millis(queueing.delay_ms)),
+            mean: queueing.is_current.then_some(millis(queueing.delay_ms.min(most))),
             agreed: millis(queueing.lateness_ms),
             samples: queueing.samples,
             utilization: self.utilization,

@@ -444,7 +444,8 @@ impl Replica {
                 None => shard::Reserve::Unknown,
             });
             if leader.deadline().is_some_and(|due| due <= now) {
-                leader.set_grace(ctx.router.grace());
+                // What the shard is waiting for may be in the backlog, and so may the replies to its replies.
+                leader.set_grace(ctx.router.grace().max(2 * ctx.router.backlog));
                 leader.tick(&mut ctx.router.clock);
             }
         }

@@ -45,6 +45,8 @@ pub(crate) struct Router {
     pub lateness: Lateness,
     /// This worker's pressure in this turn, which is reported to coordinators.
     pub pressure: Pressure,
+    /// For how long the oldest message in its backlog has waited.
+    pub backlog: Duration,
     terms: Terms,
     index: u16,
     pub workers: u16,
@@ -68,6 +70,7 @@ impl Router {
             counters: Counters::default(),
             lateness: Lateness::default(),
             pressure: Pressure(0),
+            backlog: Duration::ZERO,
             terms: Terms::default(),
             index: config.index,
             workers: config.workers,

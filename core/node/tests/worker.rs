@@ -8,7 +8,7 @@ use tallyport_model::{
     frame::{Frame, OpenFrame, Route, Stamp, WorkerId},
     key_scan::Scope,
     placement,
-    protocol::{Attempt, ToCoordinator, ToShard},
+    protocol::{Attempt, RequestId, ToCoordinator, ToShard},
     quorum_recovery::{Inspection, RecoveryPlan},
     request::{Answer, Request, Ticket},
     rows::{Query, Row},
@@ -42,6 +42,7 @@ struct Script {
     now: Instant,
     batches: VecDeque<Vec<Input>>,
     effects: Vec<Effect>,
+    length: Duration,
 }
 
 impl Surroundings for Script {
@@ -64,7 +65,7 @@ impl Surroundings for Script {
         self.effects.extend(effects);
     }
     fn flush(&mut self, _: &mut Worker, _: Instant) -> Duration {
-        Duration::ZERO
+        self.length
     }
 }
 
@@ -77,7 +78,7 @@ fn turn_of_batches(
     now: Instant,
     batches: VecDeque<Vec<Input>>,
 ) -> Vec<Effect> {
-    let mut script = Script { now, batches, effects: Vec::new() };
+    let mut script = Script { now, batches, effects: Vec::new(), length: Duration::ZERO };
     worker.turn(&mut script, now);
     script.effects
 }
@@ -136,6 +137,27 @@ fn a_missing_replica_says_so_with_a_clock_that_has_caught_up() {
     let reply = sent(&effects).next().expect("it answers");
     assert!(reply.stamp.clock >= ahead);
     assert!(matches!(reply.message, Message::Coordinator(ToCoordinator::NotLeading { .. })));
+}
+
+#[test]
+fn a_slow_worker_takes_less_in_each_turn_and_drops_the_new_work_that_has_grown_stale() {
+    let request_id = RequestId { issued_at: Timestamp(1), incarnation: 1 };
+    let question =
+        || ToShard::LeaderAckRequest { request_id, shards: [GroupId(1)].into_iter().collect() };
+    let flood = (0..20_000).map(|_| question()).chain([ToShard::LeaderPing]).map(|message| {
+        let (from, to) = (Endpoint::Coordinator(0), Endpoint::Group(GroupId(1)));
+        from_peer(from, to, Timestamp(0), Message::Shard(message))
+    });
+    let (mut worker, length) = (worker(1), Duration::from_millis(150));
+    let mut script =
+        Script { now: START, batches: [flood.collect()].into(), effects: Vec::new(), length };
+    let replies = [(); 5].map(|()| {
+        let now = script.now;
+        worker.turn(&mut script, now);
+        script.now = now + length;
+        sent(&std::mem::take(&mut script.effects)).count()
+    });
+    assert_eq!(replies, [4096, 2048, 1024, 1, 0]);
 }
 
 #[test]

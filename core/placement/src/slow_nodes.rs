@@ -10,7 +10,7 @@
 //!    and than the rest have lately been under a heavy load (`spells`). It *suspects* a neighbour that is late in most periods, and tells it so.
 //! 3. A node that half of its neighbours suspect, and at least two, accepts that it is *slow*
 //!    (`slow_state`). Its replicas then give up their leaderships, and its reports tell the planner
-//!    and `status`.
+//!    and `status`. So does one whose inputs wait far longer for a core than its neighbours' do.
 //!
 //! The planner takes no part, because it may be running on the slow node. Nothing here bears on
 //! safety, since a mistake only moves leaders.
@@ -366,6 +366,9 @@ impl SlowNodeDetector {
         // Only a minority can usefully be called slow, since a majority has to do the work.
         let slow = self.watched().filter(|peer| peer.says_slow.is_some()).count();
         let may_suspect_more = 2 * (slow + 1) <= self.watched().count();
+        let others = self.watched().map(|peer| peer.metrics);
+        let starvation = lateness::starvation(metrics, others).filter(|_| may_suspect_more);
+        self.slow_state.record_starvation(starvation);
 
         for (node, sample, finding) in findings {
             let peer = self.peers.get_mut(&node).expect("findings are about peers");

@@ -61,6 +61,8 @@ pub struct NodeMetrics {
     pub paused: Micros,
     /// The longest that a timer was late because the thread had other work.
     pub working: Micros,
+    /// The longest that a worker's inputs usually waited while it was often denied its core.
+    pub starved: Micros,
     /// A thread has used nearly all of a core.
     pub saturated: bool,
     /// It is sending large values or a snapshot, which may fill even a healthy link.

@@ -10,7 +10,7 @@ use tallyport_model::{
     health::{NodeMetrics, PacketCount, Waits},
 };
 
-use super::wait_meter::WaitMeter;
+use super::wait_meter::{TurnWaits, WaitMeter};
 
 /// The timer whose lateness is measured. It falls due together with Raft's tick.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -53,14 +53,9 @@ impl MetricsSampler {
         self.metrics.serving = true;
     }
 
-    /// `queueing_ms` is the queueing that the worker's round trips now meet.
-    pub fn note_turn(&mut self, began: Instant, ended: Instant, queueing_ms: u16, is_full: bool) {
+    pub fn note_turn(&mut self, began: Instant, ended: Instant, waits: TurnWaits) {
         self.last_turn_ended = ended;
-        self.wait_meter.note_turn(
-            ended - began,
-            Duration::from_millis(queueing_ms.into()),
-            is_full,
-        );
+        self.wait_meter.note_turn(ended - began, waits);
     }
 
     /// How long the worker's work waited, as of the last report.
@@ -151,7 +146,10 @@ impl MetricsSampler {
         self.metrics.log_rate = (self.log_bytes as f64 / (now - began).as_secs_f64()) as u32;
         self.log_bytes = 0;
         self.metrics.retransmitted = self.take_retransmitted_share();
-        self.wait_meter.end_interval(now - began, cpu.saturating_sub(used), &self.metrics);
+        self.metrics.starved = self
+            .wait_meter
+            .end_interval(now - began, cpu.saturating_sub(used), &self.metrics)
+            .into();
         std::mem::take(&mut self.metrics)
     }
 
@@ -193,6 +191,7 @@ impl WorkerSamples {
         for (metrics, _) in self.0.iter().flatten().filter(is_fresh) {
             total.paused = total.paused.max(metrics.paused);
             total.working = total.working.max(metrics.working);
+            total.starved = total.starved.max(metrics.starved);
             total.saturated |= metrics.saturated;
             total.sending_bulk |= metrics.sending_bulk;
             total.serving |= metrics.serving;

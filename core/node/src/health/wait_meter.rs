@@ -13,6 +13,20 @@ use tallyport_placement::slow_nodes::ACTIVE_LOG_RATE;
 /// excess is refused than about the worker.
 const WAIT_WHEN_FULL: Duration = Duration::from_millis(300);
 
+/// A worker is starved if it is denied its core for this percentage of its turns' time.
+const STARVED_PERCENT: u8 = 33;
+
+/// What waits outside a turn, as that ends.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TurnWaits {
+    /// The queueing that the worker's round trips meet.
+    pub links: Duration,
+    /// The wait of the oldest message that no turn has had room for.
+    pub backlog: Duration,
+    /// Whether the worker's own pressure keeps more requests waiting than it can serve.
+    pub is_full: bool,
+}
+
 /// Adds up one worker's turns over an interval.
 #[derive(Default)]
 pub(crate) struct WaitMeter {
@@ -23,6 +37,8 @@ pub(crate) struct WaitMeter {
     links: Duration,
     /// The length of the turns in which the worker was full.
     full: Duration,
+    /// The longest wait in the backlog.
+    backlog: Duration,
     /// What the last interval measured.
     last: Waits,
     /// The mean of the last two, which span the time between two reports to the planner.
@@ -30,10 +46,16 @@ pub(crate) struct WaitMeter {
 }
 
 impl WaitMeter {
-    /// Takes a turn's length, and the queueing that the worker's round trips now meet. The worker
-    /// `is_full` if its own pressure keeps more requests waiting than it can serve.
-    pub fn note_turn(&mut self, length: Duration, links: Duration, is_full: bool) {
-        self.full += length * u32::from(is_full);
+    #[inline]
+    pub fn note_turn(
+        &mut self,
+        length: Duration,
+        TurnWaits { links, backlog, is_full }: TurnWaits,
+    ) {
+        if is_full || backlog > length {
+            self.full += length;
+            self.backlog = self.backlog.max(backlog);
+        }
         let seconds = length.as_secs_f64();
         self.turns = (self.turns.0 + seconds, self.turns.1 + seconds * seconds);
         self.links = links;
@@ -44,10 +66,15 @@ impl WaitMeter {
     }
 
     /// Ends an interval of this `length`, in which the thread `ran` for so long. A worker that had no
-    /// work has nothing that waits.
-    pub fn end_interval(&mut self, length: Duration, ran: Duration, metrics: &NodeMetrics) {
+    /// work has nothing that waits. Returns how long its inputs waited, if it was starved.
+    pub fn end_interval(
+        &mut self,
+        length: Duration,
+        ran: Duration,
+        metrics: &NodeMetrics,
+    ) -> Duration {
         let has_work = metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE;
-        let WaitMeter { turns: (sum, squares), wake_ups, links, full, last, .. } =
+        let WaitMeter { turns: (sum, squares), wake_ups, links, full, backlog, last, .. } =
             std::mem::take(self);
         if has_work && sum > 0.0 {
             let length = length.as_secs_f64().max(sum);
@@ -63,7 +90,11 @@ impl WaitMeter {
                 log_rate: metrics.log_rate,
             };
             self.waits = self.last.midpoint(last);
+            if self.last.denied_percent() >= STARVED_PERCENT {
+                return turn.max(backlog);
+            }
         }
+        Duration::ZERO
     }
 
     pub fn waits(&self) -> Waits {
@@ -84,7 +115,7 @@ mod tests {
     fn measure(turns: &[u64], ran: u64, late: u64, has_work: bool) -> (u64, u64, u8) {
         let mut meter = WaitMeter::default();
         for _ in 0..2 {
-            turns.iter().for_each(|&length| meter.note_turn(ms(length), Duration::ZERO, false));
+            turns.iter().for_each(|&length| meter.note_turn(ms(length), TurnWaits::default()));
             meter.note_wake_up(ms(late));
             let metrics = NodeMetrics { serving: has_work, ..NodeMetrics::default() };
             meter.end_interval(ms(200), ms(ran), &metrics);
@@ -104,6 +135,18 @@ mod tests {
     #[test]
     fn one_long_turn_is_not_hidden_by_many_short_ones() {
         assert_eq!(measure(&[[1; 25].as_slice(), &[100]].concat(), 125, 0, true), (50, 0, 62));
+    }
+
+    #[test]
+    fn a_backlog_makes_a_worker_full_and_with_half_a_core_starved() {
+        for (ran, starved) in [(200, 0), (100, 300)] {
+            let mut meter = WaitMeter::default();
+            let waits = TurnWaits { backlog: ms(300), ..TurnWaits::default() };
+            (0..4).for_each(|_| meter.note_turn(ms(50), waits));
+            let metrics = NodeMetrics { serving: true, ..NodeMetrics::default() };
+            assert_eq!(meter.end_interval(ms(200), ms(ran), &metrics), ms(starved));
+            assert_eq!(meter.last.admission.get(), WAIT_WHEN_FULL);
+        }
     }
 
     #[test]

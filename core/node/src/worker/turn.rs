@@ -16,13 +16,19 @@ use tallyport_model::{
 
 use super::{Worker, deliver::Bound};
 use crate::{
-    Effect, Input, QuickLoad, admission::next_read::Part, context::WorkerContext, replica::Replica,
-    worker_message::WorkerReport,
+    Effect, Input, QuickLoad, admission::next_read::Part, context::WorkerContext,
+    health::wait_meter::TurnWaits, replica::Replica, worker_message::WorkerReport,
 };
 
 /// How many times in a row a worker's parts may answer each other. What is left waits for the
 /// next turn, so that no exchange can keep the worker from its inputs.
 const MAX_PASSES: usize = 8;
+
+/// No longer a wait in the backlog stretches a shard's timeouts.
+const LONGEST_BACKLOG: Duration = Duration::from_millis(500);
+/// A worker whose work waits this long for a core is late on all of its links, for about so long.
+const OFTEN_DENIED: Duration = Duration::from_millis(5);
+const DENIAL_MEMORY: Duration = Duration::from_secs(3);
 
 /// All that lies outside a worker: its clocks, its disk, its peers and its clients.
 pub trait Surroundings {
@@ -69,6 +75,7 @@ impl Worker {
     pub fn turn(&mut self, outside: &mut impl Surroundings, now: Instant) {
         let (_, wall) = outside.clocks();
         self.ctx.router.clock.set_wall(now, wall);
+        self.backlog.begin_turn(now);
         if let Some(metrics) = self.sample_metrics(now, &|| outside.cpu_time()) {
             outside.note_metrics(metrics, now);
         }
@@ -153,6 +160,9 @@ impl Worker {
         if metrics.is_some_and(|it| it.log_rate >= bulk_log_rate()) {
             self.replica_set.note_bulk_load();
         }
+        if metrics.is_some_and(|_| metrics_sampler.waits().core.get() >= OFTEN_DENIED) {
+            coordinator_host.denied_until = now + DENIAL_MEMORY;
+        }
         let report = |metrics| WorkerReport::NodeMetrics(metrics, metrics_sampler.waits());
         metrics.inspect(|&metrics| router.tell_supervisor(report(metrics)))
     }
@@ -208,11 +218,13 @@ impl Worker {
         self.ctx.busy_share = self.pressure_meter.busy_share();
         let queueing = self.ctx.router.lateness.queueing;
         let is_full = self.ctx.coordinator_host.coordinator.is_full(self.ctx.router.pressure);
-        self.ctx.metrics_sampler.note_turn(began, ended, queueing.delay_ms, is_full);
+        let backlog = self.backlog.end_turn(ended - began);
+        self.ctx.router.backlog = backlog.min(LONGEST_BACKLOG);
+        let links = Duration::from_millis(queueing.delay_ms.into());
+        self.ctx.metrics_sampler.note_turn(began, ended, TurnWaits { links, backlog, is_full });
         self.ctx.step_limiter.end_turn(began, ended, |id| {
             self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
         });
-        self.backlog.end_turn();
     }
 
     /// What the driver must now do, in order.

@@ -9,6 +9,8 @@ use tallyport_model::{
 
 /// A round trip is late if it exceeds twice the other neighbours' by this much.
 const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(30);
+/// A node is starved if its inputs wait twice as long as its neighbours' and this much more.
+const STARVATION_MARGIN: Duration = Duration::from_millis(150);
 /// A synced write is late if it exceeds three times the other neighbours' by this much.
 const SYNC_MARGIN: Duration = Duration::from_millis(10);
 /// A node loses packets if it retransmits three times the other neighbours' share and 2% more.
@@ -136,6 +138,13 @@ pub fn lateness(
         // A slow disk takes a large write after the others, and then seems to have more to do than they.
         // That is no excuse if it was as slow while it had little.
         .or_else(|| late_syncs(sample.least_sync?, sample, others, own))
+}
+
+/// Whether a node's `own` inputs wait for a core far longer than its neighbours' wait for anything.
+pub fn starvation(own: NodeMetrics, others: impl Iterator<Item = NodeMetrics>) -> Option<Slowness> {
+    let usual = median(others.map(|it| it.paused.max(it.working).max(it.starved).get()))?;
+    let slowness = Slowness { cause: Cause::Pauses, measured: own.starved, others: usual.into() };
+    (own.starved.get() > 2 * usual + STARVATION_MARGIN).then_some(slowness)
 }
 
 /// A node's own measure of its pauses stays clear when load makes every round trip long.

@@ -1,4 +1,4 @@
-//! Whether this node is slow, according to the neighbours that watch it.
+//! Whether this node is slow, according to the neighbours that watch it, or to its own waits.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,6 +22,10 @@ const RELAPSE_INTERVAL: Duration = Duration::from_secs(60);
 /// that it took over, which would otherwise go round the nodes as fast as it could be noticed.
 const EARLY_ENDS: TokenBucket = TokenBucket::new(3, Duration::from_secs(600));
 
+/// A node that has found itself starved in this many periods running needs nobody's word for it. Its
+/// neighbours would take its delays for work, or get no answers to judge.
+const STARVED_PERIODS: usize = 3;
+
 pub struct SlowState {
     /// The latest from each neighbour, and when it came.
     suspicion_reports: BTreeMap<NodeId, (Option<Slowness>, Instant)>,
@@ -29,12 +33,14 @@ pub struct SlowState {
     /// The last episode that has ended, and when it did.
     recovered: Option<(Episode, Instant)>,
     early_ends: TokenBucket,
+    /// In how many periods running the node has found itself starved, and by how much.
+    starvation: Option<(usize, Slowness)>,
 }
 
 impl Default for SlowState {
     fn default() -> SlowState {
         let (suspicion_reports, slow, recovered) = Default::default();
-        SlowState { suspicion_reports, slow, recovered, early_ends: EARLY_ENDS }
+        SlowState { suspicion_reports, slow, recovered, early_ends: EARLY_ENDS, starvation: None }
     }
 }
 
@@ -54,6 +60,12 @@ impl SlowState {
 
     pub fn record_report(&mut self, from: NodeId, suspicion: Option<Slowness>, now: Instant) {
         self.suspicion_reports.insert(from, (suspicion, now));
+    }
+
+    /// Takes what the node has found of itself in a period.
+    pub fn record_starvation(&mut self, finding: Option<Slowness>) {
+        let periods = self.starvation.map_or(0, |(periods, _)| periods);
+        self.starvation = finding.map(|it| (periods + 1, it));
     }
 
     /// Whether it may end its hold-down now, for the sake of a neighbour that is slow.
@@ -99,7 +111,9 @@ impl SlowState {
         let is_widespread = 2 * count >= self.suspicion_reports.len();
         let mut counted = suspicions.filter(|it| is_widespread || it.cause == Cause::Disk);
         // mutant: one_suspicion
-        counted.next().filter(|_| counted.next().is_some())
+        let shared = counted.next().filter(|_| counted.next().is_some());
+        // mutant: starved_node_hands_over
+        shared.or(self.starvation.filter(|it| it.0 >= STARVED_PERIODS).map(|it| it.1))
     }
 
     fn hold_down(&self, cause: Cause, now: Instant) -> Duration {

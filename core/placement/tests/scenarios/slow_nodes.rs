@@ -600,3 +600,21 @@ fn in_a_bulk_load_a_disk_is_slow_within_five_seconds_but_not_for_a_short_spell()
         assert_eq!(detectors.found_slow(), found);
     }
 }
+
+/// Its own work explains its delays, so no neighbour suspects it.
+#[test]
+fn a_node_that_is_starved_for_over_a_second_finds_itself_slow_unless_the_others_are_too() {
+    let harness = Harness::formed(5);
+    let [working, starved] = [150, 400].map(|it| millis(it).into());
+    for (nodes, length, found) in
+        [(1, 1400, vec![(0, Cause::Pauses)]), (1, 800, vec![]), (5, 5000, vec![])]
+    {
+        let mut detectors = Detectors::of(&harness);
+        detectors.run(seconds(2));
+        detectors.loads[..nodes].fill(NodeMetrics { working, starved, ..NodeMetrics::default() });
+        detectors.run(millis(length));
+        detectors.loads.fill(NodeMetrics::default());
+        detectors.run(seconds(1));
+        assert_eq!(detectors.found_slow(), found);
+    }
+}

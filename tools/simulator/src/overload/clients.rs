@@ -240,7 +240,8 @@ impl Clients {
             }
             _ => None,
         };
-        let machine = leader.unwrap_or_else(|| self.rng.pick(machines));
+        let machine =
+            leader.filter(|it| machines.contains(it)).unwrap_or_else(|| self.rng.pick(machines));
         self.callers.insert(cluster.request(machine, request), number);
         cluster.is_low_priority = false;
         self.send_again_at(number, cluster.now + RESEND_AFTER);

@@ -12,6 +12,11 @@ const REAL_NODES: f64 = 40.0;
 
 /// The unluckiest machine loses the share `most_stolen` of its core.
 fn fleet(nodes: usize, most_stolen: f64, seed: u64) -> OverloadRun {
+    fleet_with_target(nodes, most_stolen, seed, REAL_NODES / nodes as f64)
+}
+
+/// The same, with so many times the usual delay target.
+fn fleet_with_target(nodes: usize, most_stolen: f64, seed: u64, factor: f64) -> OverloadRun {
     let scenario = Scenario {
         pattern: Pattern::Peak,
         disturbance: Disturbance::Steady(0.0),
@@ -24,7 +29,7 @@ fn fleet(nodes: usize, most_stolen: f64, seed: u64) -> OverloadRun {
     };
     let mut overload = OverloadRun::new(scenario, seed, Trace::new(None));
     let tuning = &mut overload.run.cluster.setup.tuning;
-    tuning.delay_target = tuning.delay_target.mul_f64(REAL_NODES / nodes as f64);
+    tuning.delay_target = tuning.delay_target.mul_f64(factor);
     tuning.placement.heavy_log_rate /= 4 * SLOWDOWN;
     overload.run.form().unwrap();
     overload.run.recover().unwrap();
@@ -76,5 +81,17 @@ fn a_fleet_that_is_a_little_too_weak_loses_little() {
     let mut overload = fleet(12, 0.4, 1);
     overload.offer(Load::Routed(44_000.0), seconds(7)).unwrap();
     let (served, refusals) = overload.serve_players(51_600.0);
+    assert!(served >= 0.97 && refusals <= 0.1, "{served} are served, with {refusals} refusals");
+}
+
+/// No coordinator holds anything back, as among a thousand, each of which sends a shard next to nothing.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_swamped_node_that_no_window_protects_is_soon_relieved() {
+    let mut overload = fleet_with_target(12, 0.2, 2, 1000.0);
+    overload.offer(Load::Routed(36_000.0), seconds(3)).unwrap();
+    overload.clients.avoided = Some(5);
+    overload.set_quota(5, Some((Duration::from_micros(350), millis(1))));
+    let (served, refusals) = overload.serve_players(36_000.0);
     assert!(served >= 0.97 && refusals <= 0.1, "{served} are served, with {refusals} refusals");
 }

@@ -50,7 +50,7 @@ fn cluster(shards: u16, slowdown: u32, is_bulk: bool) -> OverloadRun {
 }
 
 impl OverloadRun {
-    fn set_quota(&mut self, machine: usize, quota: Option<(Duration, Duration)>) {
+    pub(super) fn set_quota(&mut self, machine: usize, quota: Option<(Duration, Duration)>) {
         let process = self.run.cluster.machines[machine].process.as_mut().expect("it runs");
         for thread in &mut process.threads {
             thread.quota = quota.map(|(allowed, period)| Quota::new(allowed, period));

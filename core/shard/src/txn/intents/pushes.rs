@@ -116,7 +116,8 @@ impl Intents {
                 ctx.locks.update(&mut intent.holder, &intent.requests, mark);
             }
             let last_push = intent.pushed.map(|(_, last)| last);
-            if last_push.map_or(intent.suspect_at, |last| last + ctx.tuning.resend) <= now {
+            let push_at = last_push.map_or(intent.suspect_at, |last| last + ctx.tuning.resend);
+            if push_at + ctx.tuning.grace <= now {
                 let harmless = !intent.is_queued_for(ctx.locks);
                 // Only a push for which nobody waits backs off.
                 let backoff = |(first, last): (Instant, Instant)| {
