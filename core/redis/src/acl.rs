@@ -5,7 +5,7 @@
 //! kind of call does not compile until it has a rule here.
 
 pub mod channels;
-mod rate;
+pub(crate) mod rate;
 pub mod rules;
 
 use std::{

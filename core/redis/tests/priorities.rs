@@ -82,3 +82,17 @@ fn a_users_connections_share_its_rate_however_their_commands_are_sent() {
         assert_eq!(requests(&mut first, &eight, later).len(), 5, "{command}");
     }
 }
+
+#[test]
+fn a_watch_counts_against_the_rate_and_one_that_is_over_it_fails_its_block() {
+    let mut session = Session::new(1).under(policy(|user| user.rate = 1.try_into().ok()));
+    assert_eq!(requests(&mut session, "GET k\r\nWATCH k", NOW).len(), 1);
+    assert!(String::from_utf8_lossy(session.output()).contains("over its rate"));
+    let later = NOW + Duration::from_secs(5);
+    assert!(requests(&mut session, "MULTI\r\nSET k 1\r\nEXEC", later).is_empty());
+    assert!(
+        session.output().ends_with(b"*-1\r\n"),
+        "{:?}",
+        session.output().escape_ascii().to_string()
+    );
+}

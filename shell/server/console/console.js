@@ -118,7 +118,8 @@ function showNodes({ status, metrics, shards }) {
 
   const worstFirst = (node) => Object.keys(NODE_TONES).indexOf(node.state);
   const failed = (node) => failedShare(node.metrics?.rates);
-  const ranked = nodes.toSorted((a, b) => worstFirst(a) - worstFirst(b) || failed(b) - failed(a) || b.load - a.load);
+  const slowest = (node) => node.metrics?.rates.write_ms.p99 ?? 0;
+  const ranked = nodes.toSorted((a, b) => worstFirst(a) - worstFirst(b) || failed(b) - failed(a) || slowest(b) - slowest(a) || b.load - a.load);
   const headings = ["Address", "Zone", "Leads", "Holds", "Shard requests/s", "Commits/s", "Errors/s", "Write p99", "Clients", "Disk used", "Free"];
   const row = ({ addr, zone, state, leaders, replicas, load, metrics }) => [
     el("span", `dot mono ${NODE_TONES[state]}`, addr, el("span", "toned", state === "up" ? "" : ` ${state}`)),
@@ -130,7 +131,7 @@ function showNodes({ status, metrics, shards }) {
       ? [count(metrics.rates.committed), count(metrics.rates.errors), time(metrics.rates.write_ms.p99), count(metrics.clients), bytes(metrics.disk.used), bytes(metrics.disk.free)]
       : Array(6).fill("–")),
   ];
-  table($("nodes"), many && "Those in trouble, then the busiest", headings, (many ? ranked.slice(0, FEW_ROWS) : nodes).map(row));
+  table($("nodes"), many && "Those in trouble, then the slowest", headings, (many ? ranked.slice(0, FEW_ROWS) : nodes).map(row));
   const reason = ({ addr, slow_reason }) => el("p", "toned warn", `${addr} is slow because ${slow_reason}.`);
   $("slow-nodes").replaceChildren(...nodes.filter((node) => node.slow).slice(0, FEW_ROWS).map(reason));
 }
@@ -227,6 +228,16 @@ function showContention({ status, shards, hot_keys }) {
   table($("intents"), unseen || (!rows.length && "None."), ["Shard", "Open", "Oldest"], rows);
 }
 
+function showUsers({ users }) {
+  const row = ({ name, commands, refusals, p99_ms }) => [
+    Object.assign(el("span", "mono", name), { title: name }),
+    bar(count(commands), commands / (users[0].commands || 1), "good"),
+    el("span", refusals ? "toned warn" : "", count(refusals)),
+    time(p99_ms),
+  ];
+  table($("users"), !users.length && "Nobody is sending commands.", ["User", "Commands/s", "Refused/s", "p99"], users.map(row));
+}
+
 function showEvents({ events }) {
   const row = ({ unix_ms, node, warning, text }) => [
     el("span", "dim", new Date(unix_ms).toLocaleTimeString("en-GB")),
@@ -237,7 +248,7 @@ function showEvents({ events }) {
 }
 
 function show() {
-  const parts = [showStatus, showCharts, showNodes, showShards, showZoneList, showVersions, showBackups, showContention, showEvents];
+  const parts = [showStatus, showCharts, showNodes, showShards, showZoneList, showVersions, showBackups, showContention, showUsers, showEvents];
   if (latest) parts.forEach((part) => part(latest));
 }
 

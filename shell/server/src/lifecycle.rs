@@ -279,6 +279,7 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
     let mut free_pages = FreePages::new(shared.config.most_memory(), shared.now());
     let mut next_console_metrics = Instant::now() + web::CONSOLE_METRICS_INTERVAL;
     let mut next_check = next_console_metrics;
+    let mut user_meter = web::UserMeter::default();
     let stop = loop {
         match acceptor.serve(shared, next_check) {
             Some(notice @ (Notice::Terminate | Notice::ShutDown)) if !draining => {
@@ -334,7 +335,7 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                     (shared.config.keep_free_pages)(keeps);
                 }
                 if now >= next_console_metrics {
-                    web::take_console_metrics(shared);
+                    web::take_console_metrics(shared, &mut user_meter);
                     shared.fit_caches();
                     next_console_metrics = now + web::CONSOLE_METRICS_INTERVAL;
                 }

@@ -22,6 +22,7 @@ mod node_metrics;
 mod probes;
 mod prometheus;
 mod redis_info;
+mod user_rates;
 mod users;
 
 use std::{
@@ -35,6 +36,7 @@ pub use console_metrics::{CONSOLE_METRICS_INTERVAL, take_console_metrics};
 pub use node_handle::NodeHandle;
 pub use node_metrics::info_fields;
 use tallyport_tls::host_of;
+pub use user_rates::UserMeter;
 
 use crate::{
     auth::Privilege,

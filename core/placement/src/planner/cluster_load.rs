@@ -24,6 +24,9 @@ use crate::{
 /// The workers' reports show what a change of leader has done after this long.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
 
+/// A disk that takes a replica from a full one must have room for its own growth in this time too.
+const GROWTH_TIME: Duration = Duration::from_secs(120);
+
 pub(super) struct NodeLoad {
     pub node: NodeId,
     pub failure_domain: FailureDomain,
@@ -261,10 +264,23 @@ impl<'a> ClusterLoad<'a> {
     /// Whether the node's disk can take this percentage of the group's size, besides all that is
     /// already on its way there, and not be full.
     pub fn has_space(&self, node_load: &NodeLoad, group: GroupId, percent: u8) -> bool {
-        let needed = i128::from(self.liveness.size(group, self.now)) * i128::from(percent) / 100;
+        // mutant: moves_must_fit
         node_load.full_for.is_none()
-            // mutant: moves_must_fit
-            && needed + node_load.incoming_bytes.max(0) <= node_load.room.into()
+            && self.needed(node_load, group, percent) <= node_load.room.into()
+    }
+
+    /// The same, if the disk goes on filling for a while as it lately has.
+    pub fn will_have_space(&self, node_load: &NodeLoad, group: GroupId, percent: u8) -> bool {
+        let usage = self.liveness.node(node_load.node).disk_usage.as_ref();
+        usage.and_then(|it| it.full_in).is_none_or(|time| {
+            let left = time.saturating_sub(GROWTH_TIME).div_duration_f64(time.max(GROWTH_TIME));
+            self.needed(node_load, group, percent) as f64 <= node_load.room as f64 * left
+        })
+    }
+
+    fn needed(&self, node_load: &NodeLoad, group: GroupId, percent: u8) -> i128 {
+        let size = i128::from(self.liveness.size(group, self.now));
+        size * i128::from(percent) / 100 + node_load.incoming_bytes.max(0)
     }
 
     fn count_bytes(&mut self, group: GroupId, assignment: &Assignment, sign: i128) {

@@ -88,8 +88,14 @@ pub(super) fn nodes_with_space<'a>(
     assignment: &'a Assignment,
     replaced: Option<ReplicaId>,
 ) -> impl Iterator<Item = &'a NodeLoad> {
-    candidates(cluster_load, group, assignment, replaced)
-        .filter(move |node_load| cluster_load.has_space(node_load, group, SPACE_FOR_REPAIR))
+    // A replica that is merely on a full disk gains nothing from a disk that is about to be.
+    let is_whole =
+        replaced.is_some_and(|it| cluster_load.reason_to_move(group, it) == MoveReason::DiskFull);
+    candidates(cluster_load, group, assignment, replaced).filter(move |node_load| {
+        cluster_load.has_space(node_load, group, SPACE_FOR_REPAIR)
+            // mutant: moves_count_growth
+            && (!is_whole || cluster_load.will_have_space(node_load, group, SPACE_FOR_REPAIR))
+    })
 }
 
 /// The nodes that could take one if they had the space.

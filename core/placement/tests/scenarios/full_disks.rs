@@ -14,12 +14,14 @@ struct Disks {
     /// What a shard's leader believes it to take. A copy takes `SHARD_BYTES` in any case.
     estimate: u64,
     ever_full: Vec<bool>,
+    /// How soon each says that it will be full.
+    full_in: Option<Duration>,
 }
 
 impl Disks {
     fn new(capacities: &[u64]) -> Disks {
         let ever_full = vec![false; capacities.len()];
-        Disks { capacities: capacities.into(), estimate: SHARD_BYTES, ever_full }
+        Disks { capacities: capacities.into(), estimate: SHARD_BYTES, ever_full, full_in: None }
     }
 
     fn run(&mut self, harness: &mut Harness, time: Duration) {
@@ -40,7 +42,7 @@ impl Disks {
                         key_bytes: None,
                         set_aside_files: 0,
                         holds_lost_writes: false,
-                        full_in: None,
+                        full_in: self.full_in,
                     }));
                 });
             }
@@ -84,6 +86,19 @@ fn one_added_node_cures_three_full_ones() {
     for capacity in [850, 950] {
         let status = grow(&mut Disks::new(&[capacity, capacity, capacity, 5000])).status();
         assert!(status.healthy, "with disks of {capacity}: {}", status.verdict);
+    }
+}
+
+#[test]
+fn a_replica_leaves_a_full_disk_only_for_one_that_is_not_about_to_be() {
+    for (full_in, is_cured) in [(100, false), (3600, true)] {
+        let mut harness = Harness::formed(3);
+        harness.add();
+        let mut disks = Disks::new(&[5000; 4]);
+        disks.run(&mut harness, seconds(60));
+        (disks.capacities[0], disks.full_in) = (650, Some(seconds(full_in)));
+        disks.run(&mut harness, seconds(90));
+        assert_eq!(shards_on(&harness, 0).len() <= 6, is_cured);
     }
 }
 

@@ -10,7 +10,7 @@ use tallyport_model::Instant;
 use crate::error::Result;
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
-const OVER_RATE: &str = "OVERLOADED this user is over its rate; the request had no effect, so back off and send it again";
+pub const OVER_RATE: &str = "OVERLOADED this user is over its rate; the request had no effect, so back off and send it again";
 
 /// A token bucket that holds a second's worth, kept as the time at which it will be full again.
 #[derive(Default)]

@@ -129,6 +129,7 @@ fn discard(client: &mut Client, _: Arguments) -> Result {
 
 /// Reads the keys, for the sake of a timestamp that is above every commit acknowledged on them.
 fn watch(client: &mut Client, arguments: Arguments) -> Result {
+    client.access.charge(client.now)?;
     client.block.admit(arguments)?;
     let mut plan = Plan::default();
     keys::exists(arguments, &mut plan)?;

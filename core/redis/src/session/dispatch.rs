@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     acl::NOT_LOGGED_IN,
+    acl::rate::OVER_RATE,
     api::Response,
     client::{Awaited, Client, multi::Block},
     commands::{
@@ -283,7 +284,8 @@ pub(super) fn add_to_block(
 pub(super) fn refuse(client: &mut Client, name: &[u8], error: Error) {
     if is(name, "watch") {
         client.block.watch_failed = true;
-        client.block.watch_was_invalid |= error != Limit::Memory.into();
+        let will_pass = error == Limit::Memory.into() || error == OVER_RATE.into();
+        client.block.watch_was_invalid |= !will_pass;
     } else if client.block.open {
         client.block.spoiled = true;
     }

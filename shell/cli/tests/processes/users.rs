@@ -233,4 +233,11 @@ fn a_users_priority_and_rate_outlast_a_restart_and_its_commands_are_counted() {
     let info = admin.ask("INFO users");
     let line = info.lines().find(|line| line.starts_with("user_j\"ob:commands=5")).expect(&info);
     assert!(line.contains(&format!(",refusals={refusals},p50_usec=")), "{line}");
+
+    let login = BASE64_STANDARD.encode(format!("admin:{}", admin_password(&cluster)));
+    let request = format!("GET /api/overview HTTP/1.1\r\nAuthorization: Basic {login}\r\n\r\n");
+    eventually("the console's list of users", || {
+        job.send("GET a");
+        converse(&tls, web, web, request.as_bytes()).contains(r#""name":"j\"ob""#).then_some(())
+    });
 }

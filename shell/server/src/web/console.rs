@@ -21,7 +21,11 @@ use tallyport_redis::{
     transaction_json,
 };
 
-use super::{console_metrics::ConsoleMetrics, node_handle::NodeHandle};
+use super::{
+    console_metrics::ConsoleMetrics,
+    node_handle::NodeHandle,
+    user_rates::{UserRates, busiest},
+};
 use crate::{
     clients::console_requests::ConsoleResponse,
     net::http::Reply,
@@ -90,13 +94,14 @@ fn describe(
     Overview { status, console_metrics, shards, slots }: &Overview,
     ttl: Duration,
 ) -> Value {
-    let mut total = Rates::default();
+    let (mut total, mut users) = (Rates::default(), Vec::new());
     let (mut events, mut all) = (Vec::new(), WorkerMetrics::default());
     let console_metrics: Vec<_> = (console_metrics.iter().zip(&status.nodes))
         .map(|(encoded, node)| {
             // A node of another release may encode them differently, and is then shown without them.
             let metrics: ConsoleMetrics = codec::decode(encoded).ok()?;
             total.add(&metrics.rates);
+            users.extend(metrics.users);
             all.note_backups(metrics.backups);
             events.extend(metrics.events.into_iter().map(|event| (node, event)));
             Some(json!({
@@ -111,6 +116,11 @@ fn describe(
         let shard = slots.owner_of_key(key).0;
         json!({"key": text(key), "heat": heat, "shard": shard})
     };
+    let user = |UserRates { name, commands, refusals, latency }: UserRates| {
+        let (commands, refusals, p99) =
+            (commands.round(), refusals.round(), percentile(&latency, 0.99));
+        json!({"name": name, "commands": commands, "refusals": refusals, "p99_ms": p99})
+    };
     // JavaScript's numbers cannot hold an ID.
     let backup = |(id, time): (u64, _)| json!({"id": id.to_string(), "unix_ms": time});
     let split = |SplittingShard { shard, at, stage }: &SplittingShard| {
@@ -123,6 +133,7 @@ fn describe(
         "status": status,
         "rates": rates(&total),
         "hot_keys": total.hot_keys.iter().map(hot_key).collect::<Vec<_>>(),
+        "users": busiest(users).into_iter().map(user).collect::<Vec<_>>(),
         "events": list_events(events, &status.nodes),
         "metrics": console_metrics,
         "shards": shards,

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{codec, step::UnixMillis};
 use tallyport_node::Input;
 
+use super::user_rates::{UserMeter, UserRates};
 use crate::{
     mail::Mail,
     observe::{
@@ -21,6 +22,7 @@ pub const CONSOLE_METRICS_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ConsoleMetrics {
     pub rates: Rates,
+    pub users: Vec<UserRates>,
     pub clients: usize,
     pub uptime_seconds: u64,
     pub disk_used: u64,
@@ -35,12 +37,13 @@ pub struct ConsoleMetrics {
 tallyport_golden::sent_types!(ConsoleMetrics);
 
 /// Gathers the node's metrics and gives them to worker 0.
-pub fn take_console_metrics(node: &Shared) {
+pub fn take_console_metrics(node: &Shared, users: &mut UserMeter) {
     let (worker_metrics, disk, mut rates) =
         (node.worker_metrics(), node.readings().disk, Rates::default());
     worker_metrics.iter().for_each(|metrics| rates.add(&metrics.rates));
     let console_metrics = ConsoleMetrics {
         rates,
+        users: users.update(node.clients.usage(), node.started_at.elapsed()),
         clients: node.clients.total_connections(),
         uptime_seconds: node.started_at.elapsed().as_secs(),
         disk_used: disk.log_bytes + disk.engine_bytes,
