@@ -171,7 +171,9 @@ fn a_deposed_leader_answers_no_batch() {
 }
 
 fn steps(key: &str, ops: impl IntoIterator<Item = Op>) -> Steps {
-    ops.into_iter().map(|op| Step { key: key.into(), op, position: 1, answered: true }).collect()
+    ops.into_iter()
+        .map(|op| Step { key: crate::script::key(key), op, position: 1, answered: true })
+        .collect()
 }
 
 fn write(harness: &mut Harness, steps: Steps) {
@@ -186,12 +188,8 @@ fn read(harness: &mut Harness, key: &str, op: Op) -> (Output, bool) {
     (outputs.to_vec().remove(0), harness.sent(Reading) == before)
 }
 
-fn long(member: i64) -> tallyport_model::Blob {
-    format!("{member:0200}")[..].into()
-}
-
 fn insert(member: i64) -> Op {
-    Op::WriteOp { field: None, edit: Box::new(WriteOp::Insert(long(member))) }
+    Op::WriteOp { field: None, edit: Box::new(WriteOp::Insert(member.into())) }
 }
 
 #[test]
@@ -201,7 +199,7 @@ fn a_batch_answers_reads_of_collections_that_are_in_memory() {
     let add = SortedSetStep::Add { members, only: Only::default(), counts_changes: false };
     write(harness, steps("b1", [SortedSet::op(&add)]));
     write(harness, steps("b2", (0..2000).map(insert)));
-    let is_member = |it: i64| Op::ReadOp(ReadOp::IsMember(long(it)));
+    let is_member = |it: i64| Op::ReadOp(ReadOp::IsMember(it.into()));
     let list = |harness: &mut Harness, limit| {
         let (span, from) = (Span::ALL, End::Lowest);
         let step = SortedSetStep::List { span, from, offset: 0, limit, with_scores: true };
