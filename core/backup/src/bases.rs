@@ -34,6 +34,16 @@ pub struct Base {
     pub written: Vec<Layer>,
 }
 
+impl Base {
+    /// The layers that were made for it, but for those of the shards that are not needed.
+    pub fn written_for(&self, is_needed: impl Fn(usize) -> bool) -> Vec<Layer> {
+        let others = self.shards.iter().enumerate().filter(|(shard, _)| !is_needed(*shard));
+        let layers = others.flat_map(|(_, it)| [&it.keys, &it.early_outcomes, &it.outcomes]);
+        let unneeded = std::collections::BTreeSet::from_iter(layers.flatten());
+        self.written.iter().filter(|it| !unneeded.contains(it)).copied().collect()
+    }
+}
+
 #[cfg(test)]
 tallyport_golden::stored_types!(Base);
 

@@ -27,7 +27,7 @@ const FILES_IN_MEMORY: usize = 32;
 const MOST_FILE_BYTES: usize = 1 << 20;
 
 /// Names the files of a layer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Layer {
     id: u64,
     files: u32,

@@ -48,7 +48,9 @@ pub use api::{
 };
 pub use audit::{AuditEntry, AuditKind};
 pub use client::listing::{ClientAction, ClientFilter, ClientsCall, ClientsFound};
-pub use commands::history::json::line as transaction_json;
+pub use commands::history::json::{
+    is_text as is_json_text, line as transaction_json, write_text as write_json_text,
+};
 pub use commands::scripts::calls::evaluate_script;
 pub use commands::slowlog::RequestNote;
 pub use glob::Pattern;

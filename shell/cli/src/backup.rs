@@ -10,6 +10,7 @@
 //! | [`moment`] | choosing that moment, from a time or a cursor |
 //! | [`manifest`], [`legacy`] | the manifest's file, and the files of older formats |
 //! | [`store`], [`scratch`] | a directory or a bucket of S3-compatible storage, and temporary files |
+//! | [`export`](mod@export), [`encryption`] | a backup as lines of JSON, and `--key-file` |
 //! | [`patience`] | how long an outage of either is waited out |
 //! | [`cluster`], [`leaders`] | requests to the shards, and where they go |
 //! | [`errands`], [`on_node`] | giving a job to a node, and doing it there |
@@ -19,7 +20,9 @@ mod authority;
 mod cluster;
 mod create;
 mod crew;
+mod encryption;
 mod errands;
+mod export;
 mod follow;
 mod jobs;
 mod leaders;
@@ -43,6 +46,7 @@ use tallyport_model::step::UnixMillis;
 
 pub use self::{
     create::{BackupArgs, Partial, backup},
+    export::{ExportArgs, export},
     on_node::{Allowed, job_runner},
     promote::{PromoteArgs, promote},
     restore::{RestoreArgs, restore},

@@ -88,7 +88,7 @@ fn period(text: &str) -> Result<u32> {
     seconds.filter(|&seconds| seconds > 0).context("write a second or more, such as 30d or 12h")
 }
 
-fn part(text: &str) -> Result<(u16, u16), &'static str> {
+pub fn part(text: &str) -> Result<(u16, u16), &'static str> {
     let numbers = |(index, count): (&str, &str)| index.parse().ok().zip(count.parse().ok());
     let part = text.split_once('/').and_then(numbers);
     part.filter(|&(index, count)| index <= count && count > 0).ok_or("write it as I/N, such as 2/4")
@@ -266,7 +266,7 @@ fn add_advice(error: Error) -> anyhow::Error {
 }
 
 /// A reader such as `head` may have all that it wants.
-fn ignore_closed_output(result: Result<()>) -> Result<()> {
+pub fn ignore_closed_output(result: Result<()>) -> Result<()> {
     let is_closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     result.or_else(
         |error| if error.downcast_ref().is_some_and(is_closed) { Ok(()) } else { Err(error) },

@@ -75,6 +75,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Put a backup into an empty cluster of any size, or keep a standby close behind a continuous one
     Restore(backup::RestoreArgs),
+    /// Write a backup's keys as lines of JSON, with no cluster
+    Export(backup::ExportArgs),
     /// End a standby's following, and open it for reads and writes
     Promote(backup::PromoteArgs),
     /// Copy the keys of a running Redis or Redis Cluster, and verify the copy
@@ -139,6 +141,7 @@ fn run(command: Command) -> Result<()> {
         Command::Salvage(args) => salvage::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
+        Command::Export(args) => backup::export(args),
         Command::Promote(args) => backup::promote(args),
         Command::History(command) => history::history(command),
         Command::Import(args) => import::run(args),

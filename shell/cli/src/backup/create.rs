@@ -33,6 +33,7 @@ use super::{
     ClusterArgs,
     cluster::Cluster,
     crew::{Crew, random},
+    encryption::KeyFile,
     format_time,
     jobs::{Semaphore, Stage},
     legacy,
@@ -81,6 +82,8 @@ pub struct BackupArgs {
     /// Exit with 0, and not 3, if shards are down and the backup has only the others
     #[arg(long, conflicts_with = "follow")]
     allow_partial: bool,
+    #[command(flatten)]
+    key_file: KeyFile,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -148,6 +151,7 @@ impl Backup {
     fn open(args: &BackupArgs, starts_over: bool) -> Result<Backup> {
         let patience = Patience::new(args.follow);
         let store = Store::open(args.to.clone())?.with_patience(patience.clone());
+        let store = args.key_file.unlock_or_create(store)?;
         let (existing, mut stored) = find_backup_to_resume(&store, args.follow)?.unzip();
         store.check_conditions()?;
         let is_new = starts_over || !existing.as_ref().is_some_and(Manifest::has_begun);

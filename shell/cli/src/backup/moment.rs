@@ -48,7 +48,6 @@ pub enum Until {
 /// The state to restore, which is that after a prefix of the feed.
 pub struct Moment {
     /// The last position that is restored.
-    #[allow(dead_code)]
     pub last: Position,
     /// The last transaction that is restored from the changes. Unlike `last`, it stays the same
     /// while the backup grows.
@@ -87,7 +86,6 @@ struct Search<'a> {
 }
 
 /// Checks every byte of a backup, and finds the moment to restore.
-#[allow(dead_code)]
 pub fn choose(reader: &Reader, until: Option<Until>) -> Result<Moment> {
     choose_with(reader, None, until)
 }
@@ -196,11 +194,16 @@ fn check_files(reader: &Reader, crew: &Crew) -> Result<()> {
     };
     let pages =
         manifest.shards.iter().enumerate().filter_map(|(shard, it)| Some((shard, it.as_ref()?)));
+    let pages = pages.filter(|(shard, _)| reader.needs(*shard));
     verify(pages.flat_map(|(shard, files)| files.pages.names(&shard_series(shard))).collect())?;
     for names in manifest.layout.bases.names(BASES).chunks(FILES_PER_JOB) {
         let bases = crew.stage.run(names.len(), "bases", |it| shelf.read::<Base>(&names[it]))?;
         verify(
-            bases.iter().flat_map(|(base, _)| &base.written).flat_map(|it| it.names()).collect(),
+            bases
+                .iter()
+                .flat_map(|(base, _)| base.written_for(|it| reader.needs(it)))
+                .flat_map(|it| it.names())
+                .collect(),
         )?;
     }
     Ok(())
@@ -239,7 +242,8 @@ impl<'a> Search<'a> {
         let summarize = |number: usize| {
             let pieces = catalog.segment(&crew, number as u64)?;
             if number as u64 >= manifest.layout.old_segments {
-                let pieces = pieces.iter().map(|it| it.extent.clone()).collect();
+                let needed = pieces.iter().filter(|it| reader.needs(it.shard.into()));
+                let pieces = needed.map(|it| it.extent.clone()).collect();
                 let job = Job::Verify(manifest.id, Verify { pieces, ..Verify::default() });
                 finish_now(crew.run(number, job))?;
             }

@@ -1,5 +1,7 @@
 //! Opening a finished backup, and [reading](tallyport_backup::replay) it in this process.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use tallyport_backup::{
     files::{Files, Shelf},
@@ -27,6 +29,8 @@ pub struct Reader {
     pub checkpoints: [Checkpoint; 2],
     legacy: Option<LegacyBackup>,
     pub jobs: usize,
+    /// The shards that will be read, unless all will. The others' own files are then not checked.
+    pub only: Option<BTreeSet<usize>>,
 }
 
 /// Where entries go. A thread makes one for a shard of the backup, adds all of its entries, and flushes it.
@@ -53,7 +57,12 @@ impl Reader {
         let (legacy, manifest) = legacy.unzip();
         let manifest = manifest.map_or_else(|| legacy::upgrade_manifest(&text), Ok)?;
         let checkpoints = manifest.checkpoints.context("the backup is unfinished")?;
-        Ok(Reader { store, manifest, checkpoints, legacy, jobs: jobs.into() })
+        Ok(Reader { store, manifest, checkpoints, legacy, jobs: jobs.into(), only: None })
+    }
+
+    /// Whether this shard's pages or changes will be read.
+    pub fn needs(&self, shard: usize) -> bool {
+        self.only.as_ref().is_none_or(|it| it.contains(&self.manifest.copied_as(shard)))
     }
 
     /// Reads the manifest again, since the backup may have grown.

@@ -26,6 +26,7 @@ use super::{
     ClusterArgs,
     authority::{Authority, void_earlier_edits},
     cluster::Cluster,
+    encryption::KeyFile,
     follow::{end_if_promoted, follow},
     format_time,
     jobs::Stage,
@@ -70,10 +71,12 @@ pub struct RestoreArgs {
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = crate::values::size)]
     buffer: ByteSize,
     #[command(flatten)]
+    key_file: KeyFile,
+    #[command(flatten)]
     cluster: ClusterArgs,
 }
 
-fn until(text: &str) -> Result<Until, &'static str> {
+pub(super) fn until(text: &str) -> Result<Until, &'static str> {
     let time = text.trim().parse().map(|time: jiff::Timestamp| Until::Time(time.as_millisecond()));
     let until = time.ok().or_else(|| Cursor::parse(text.trim().as_bytes()).map(Until::Cursor));
     until.ok_or("write a time in RFC 3339, such as 2027-01-01T10:00:00Z, or a cursor of the feed")
@@ -84,7 +87,8 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     let members = (!args.check).then(|| args.cluster.host.follow()).transpose()?;
     // A second run would check every file again, so a restore waits for its bucket as long as it takes.
     let patience = Patience::new(!args.check);
-    let store = Store::open(args.from.clone()).map(|store| store.with_patience(patience));
+    let store = Store::open(args.from.clone())
+        .and_then(|it| args.key_file.unlock(it.with_patience(patience)));
     let reader =
         store.and_then(|it| Reader::open(it, args.cluster.jobs)).with_context(|| refusal(&args))?;
     if let Some(members) = members {

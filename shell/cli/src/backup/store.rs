@@ -3,10 +3,13 @@
 //! Files are written whole, and read whole or by their parts. Directories do not go through `object_store`, which cannot make
 //! its files private to their owner.
 //!
+//! A store that has a [key](super::encryption) encrypts all that it writes, and reads nothing else.
+//!
 //! A file is replaced only by **compare-and-swap**. So neither an upload that arrives late nor
 //! another run of the command can put an older version over a newer one.
 
 use std::{
+    borrow::Cow,
     fmt,
     fs::{self, DirBuilder, File},
     io::{self, ErrorKind, Write},
@@ -31,7 +34,10 @@ use tokio::{
     time::timeout,
 };
 
-use super::patience::{Patience, Stopped, TIMEOUT};
+use super::{
+    encryption::{self, KEY, Key},
+    patience::{Patience, Stopped, TIMEOUT},
+};
 
 /// How the name of a file ends until it is put in its place.
 const DRAFT: &str = ".draft";
@@ -51,6 +57,7 @@ const PASSING_CODES: [&str; 3] = ["RequestTimeout", "IncompleteBody", "Throttlin
 pub struct Store {
     location: PathBuf,
     bucket: Option<Bucket>,
+    key: Option<Key>,
     /// Until something has answered, its address is more likely wrong than down.
     has_answered: AtomicBool,
 }
@@ -69,6 +76,8 @@ struct Bucket {
 #[derive(Clone)]
 pub struct Version {
     pub contents: Vec<u8>,
+    /// What the file holds, if that is not `contents`.
+    encrypted: Option<Vec<u8>>,
     e_tag: Option<String>,
 }
 
@@ -102,7 +111,27 @@ impl Store {
             Bucket::open(AmazonS3Builder::from_env().with_retry(retry), rest)
         });
         let (bucket, has_answered) = (bucket.transpose()?, AtomicBool::new(false));
-        Ok(Store { bucket, location, has_answered })
+        Ok(Store { bucket, key: None, location, has_answered })
+    }
+
+    pub fn with_key(self, key: Option<Key>) -> Store {
+        Store { key, ..self }
+    }
+
+    fn encrypt<'a>(&self, contents: &'a [u8]) -> Result<Cow<'a, [u8]>> {
+        self.key.as_ref().map_or(Ok(contents.into()), |key| Ok(key.encrypt(contents)?.into()))
+    }
+
+    /// Returns `None` if it has no key.
+    fn decrypt(&self, name: &str, stored: &[u8]) -> Result<Option<Vec<u8>>> {
+        let Some(key) = &self.key else {
+            let is_locked = name != KEY && encryption::is_encrypted(stored);
+            ensure!(!is_locked, "{self} is encrypted; give --key-file");
+            return Ok(None);
+        };
+        key.decrypt(stored)
+            .map(Some)
+            .with_context(|| format!("{self}/{name} is damaged or cut short"))
     }
 
     /// Has every call wait out an outage, for as long as one of the cluster.
@@ -139,8 +168,10 @@ impl Store {
         self.bucket.is_none().then_some(&self.location)
     }
 
-    /// Creates the directory if it is missing, and returns whether the store holds nothing but drafts.
+    /// Creates the directory if it is missing, and returns whether the store holds nothing but drafts
+    /// and its own key.
     pub fn prepare(&self) -> Result<bool> {
+        let is_spare = |name: &str| name.ends_with(DRAFT) || name == KEY && self.key.is_some();
         let is_empty = || match &self.bucket {
             Some(bucket) => {
                 let listed = bucket.run(bucket.client.list_with_delimiter(Some(&bucket.prefix)));
@@ -150,13 +181,13 @@ impl Store {
                 let has_only_drafts = listed
                     .objects
                     .iter()
-                    .all(|it| is_folder(it) || it.location.as_ref().ends_with(DRAFT));
+                    .all(|it| is_folder(it) || it.location.filename().is_some_and(is_spare));
                 anyhow::Ok(has_only_drafts && listed.common_prefixes.is_empty())
             }
             None => {
                 create_durably(&self.location, sync_names)?;
                 let files = self.location.read_dir()?.collect::<io::Result<Vec<_>>>()?;
-                Ok(files.iter().all(|it| it.file_name().to_string_lossy().ends_with(DRAFT)))
+                Ok(files.iter().all(|it| is_spare(&it.file_name().to_string_lossy())))
             }
         };
         self.retry(is_empty).with_context(|| format!("cannot write to {self}"))
@@ -179,17 +210,27 @@ impl Store {
         let version = match &self.bucket {
             Some(bucket) => self.retry(|| bucket.read(name)),
             None => match fs::read(self.location.join(name)) {
-                Ok(contents) => Ok(Some(Version { contents, e_tag: None })),
+                Ok(contents) => Ok(Some(Version { contents, encrypted: None, e_tag: None })),
                 Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
                 Err(error) => Err(error.into()),
             },
         };
-        version.with_context(|| format!("cannot read {self}/{name}"))
+        let mut version = version.with_context(|| format!("cannot read {self}/{name}"))?;
+        if let Some(version) = &mut version
+            && let Some(contents) = self.decrypt(name, &version.contents)?
+        {
+            version.encrypted = Some(std::mem::replace(&mut version.contents, contents));
+        }
+        Ok(version)
     }
 
     /// Writes a file to which nothing refers yet. It is durable after the next [`Store::replace`].
     /// An upload may arrive late, so one name must never be given two different contents.
     pub fn write(&self, name: &str, contents: &[u8]) -> Result<()> {
+        self.put(name, &self.encrypt(contents)?)
+    }
+
+    fn put(&self, name: &str, contents: &[u8]) -> Result<()> {
         let written = match &self.bucket {
             Some(bucket) => self.retry(|| {
                 bucket.put(name, contents, PutMode::Overwrite).map(drop).map_err(classify)
@@ -199,17 +240,16 @@ impl Store {
         written.with_context(|| format!("cannot write {self}/{name}"))
     }
 
-    /// As [`Store::write`], for a file whose parts can each be read alone. Returns where they lie.
+    /// As [`Store::write`], for a file whose parts can each be read alone. Returns where they lie. Encrypted
+    /// parts differ in length from one call to the next, so no name may be written twice.
     pub fn write_parts(&self, name: &str, parts: &[Vec<u8>]) -> Result<Vec<Range<u64>>> {
-        let mut end = 0;
-        let place = |part: &Vec<u8>| {
-            end..{
-                end += part.len() as u64;
-                end
-            }
-        };
-        let places = parts.iter().map(place).collect();
-        self.write(name, &parts.concat()).map(|()| places)
+        let (mut stored, mut places) = (Vec::new(), Vec::new());
+        for part in parts {
+            let start = stored.len() as u64;
+            stored.extend_from_slice(&self.encrypt(part)?);
+            places.push(start..stored.len() as u64);
+        }
+        self.put(name, &stored).map(|()| places)
     }
 
     /// Reads neighbouring parts of a file, in their order. Returns `None` if there is no such file.
@@ -227,7 +267,8 @@ impl Store {
         };
         ensure!(bytes.len() as u64 == end - start, "{self}/{name} is damaged or cut short");
         let part = |it: &Range<u64>| &bytes[(it.start - start) as usize..(it.end - start) as usize];
-        Ok(Some(places.iter().map(|it| part(it).to_vec()).collect()))
+        let open = |it| Ok(self.decrypt(name, part(it))?.unwrap_or_else(|| part(it).to_vec()));
+        places.iter().map(open).collect::<Result<_>>().map(Some)
     }
 
     /// Replaces a file atomically and durably, if it is still `old`, and otherwise fails with
@@ -243,11 +284,12 @@ impl Store {
         if let Some(old) = old.filter(|old| old.contents == contents) {
             return Ok(old.clone());
         }
+        let stored = self.encrypt(contents)?;
         let replaced = match &self.bucket {
-            Some(bucket) => self.retry(|| bucket.replace(name, old, contents)),
+            Some(bucket) => self.retry(|| bucket.replace(name, old, &stored)),
             None => {
                 let draft = self.location.join(format!("{name}.{writer:08x}{DRAFT}"));
-                let swapped = write_private(&draft, contents).and_then(|()| {
+                let swapped = write_private(&draft, &stored).and_then(|()| {
                     // The other files' names must be durable before this one refers to them.
                     sync_names(&self.location)?;
                     swap(&draft, &self.location, name, old)
@@ -257,7 +299,8 @@ impl Store {
             }
         };
         let e_tag = replaced.with_context(|| format!("cannot write {self}/{name}"))?;
-        Ok(Version { contents: contents.into(), e_tag })
+        let encrypted = self.key.as_ref().map(|_| stored.into_owned());
+        Ok(Version { contents: contents.into(), encrypted, e_tag })
     }
 }
 
@@ -305,7 +348,7 @@ impl Bucket {
         let read = async {
             let found = self.client.get(&path).await?;
             let e_tag = found.meta.e_tag.clone();
-            Ok(Version { contents: found.bytes().await?.into(), e_tag })
+            Ok(Version { contents: found.bytes().await?.into(), encrypted: None, e_tag })
         };
         match self.run(read) {
             Err(error @ Error::NotFound { .. }) if !has_code(&error, NO_BUCKET) => Ok(None),
@@ -451,7 +494,12 @@ fn swap(draft: &Path, directory: &Path, name: &str, old: Option<&Version>) -> Re
     };
     lock.lock()?;
     match old {
-        Some(old) => ensure!(fs::read(&path)? == old.contents, Superseded),
+        Some(old) => {
+            ensure!(
+                fs::read(&path)? == *old.encrypted.as_ref().unwrap_or(&old.contents),
+                Superseded
+            )
+        }
         None => ensure!(!fs::exists(&path)?, Superseded),
     }
     Ok(fs::rename(draft, path)?)

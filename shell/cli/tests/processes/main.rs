@@ -16,6 +16,7 @@ mod commands;
 mod copies;
 mod crashes;
 mod dumped_keys;
+mod exports;
 mod fleet;
 mod harness;
 mod history;

@@ -164,10 +164,24 @@ pub fn time(time: UnixMillis) -> String {
     format!("{:.3}", jiff::Timestamp::from_millisecond(time).unwrap_or_default())
 }
 
-/// A bitmap can be valid UTF-8, but escaping would make it six times as long.
-fn is_text(bytes: &[u8]) -> bool {
+/// Appends bytes as a line has them: a string if they are [text](is_text), and otherwise `{"base64":"..."}`.
+pub fn write_text(bytes: &[u8], text: &mut Vec<u8>) {
+    Json(text, false).text(Some(bytes));
+}
+
+/// Whether they are ASCII that needs no escape, as nearly all names and values are.
+#[inline]
+fn is_plain(bytes: &[u8]) -> bool {
+    let is_plain = |byte: u8| (b' '..0x80).contains(&byte) & (byte != b'"') & (byte != b'\\');
+    bytes.chunks(64).all(|chunk| chunk.iter().fold(true, |all, &byte| all & is_plain(byte)))
+}
+
+/// Whether bytes are written as a string. A bitmap can be valid UTF-8, but escaping would make it six times as long.
+pub fn is_text(bytes: &[u8]) -> bool {
     let escaped = || bytes.iter().filter(|&&byte| byte < b' ' && byte != b'\n').count();
-    str::from_utf8(bytes).is_ok() && (bytes.len() < LONG_BYTES || escaped() <= bytes.len() / 8)
+    is_plain(bytes)
+        || str::from_utf8(bytes).is_ok()
+            && (bytes.len() < LONG_BYTES || escaped() <= bytes.len() / 8)
 }
 
 fn is_shorter_in_base64(bytes: &[u8]) -> bool {
@@ -219,8 +233,15 @@ impl Json<'_> {
     /// A string if the bytes are text, and otherwise `{"base64":"..."}`.
     fn text(&mut self, bytes: Option<&[u8]>) -> &mut Self {
         let Some(mut rest) = bytes else { return self.raw("null") };
+        if is_plain(rest) {
+            self.raw("\"").0.extend_from_slice(rest);
+            return self.raw("\"");
+        }
         if !is_text(rest) || self.1 && is_shorter_in_base64(rest) {
-            return self.raw(r#"{"base64":""#).raw(&BASE64_STANDARD.encode(rest)).raw(r#""}"#);
+            let start = self.raw(r#"{"base64":""#).0.len();
+            self.0.resize(start + rest.len().div_ceil(3) * 4, 0);
+            BASE64_STANDARD.encode_slice(rest, &mut self.0[start..]).expect("it has room");
+            return self.raw(r#""}"#);
         }
         self.raw("\"");
         while let Some(place) = rest.iter().position(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
