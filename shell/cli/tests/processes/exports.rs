@@ -37,6 +37,13 @@ fn on(cluster: &Cluster, arguments: String) -> Command {
     tallyport(&format!("{arguments} --host {}", cluster.host(0)))
 }
 
+/// Returns once a continuous backup has its snapshot.
+fn start_following(mut backup: Command, log: &Path) -> Process {
+    let process = Process::adopt(backup.stdout(fs::File::create(log).unwrap()).spawn().unwrap());
+    eventually("a snapshot", || fs::read_to_string(log).ok()?.contains("backed up").then_some(()));
+    process
+}
+
 #[test]
 fn each_kind_of_key_has_its_form() {
     let cluster = Cluster::start(1);
@@ -100,8 +107,7 @@ fn an_export_of_any_moment_and_the_feed_after_it_give_the_latest_data_in_any_par
     run(on(&cluster, "history enable --retain 1h".into()));
     let (backup, log) = (cluster.path("backup"), cluster.path("backup.log"));
     let follow = on(&cluster, format!("backup --follow --to {}", backup.display()));
-    let mut follower = Process::start(follow, &log);
-    eventually("a snapshot", || fs::read_to_string(&log).ok()?.contains("backed up").then_some(()));
+    let mut follower = start_following(follow, &log);
     let mut traffic = Traffic::start(&cluster, "peak --rate 400 --duration 6 --give-up 60");
     traffic.await_second(2);
     run(on(&cluster, "split --key wallet".into()));
@@ -152,6 +158,7 @@ fn backups_of_earlier_releases_are_exported() {
 fn an_encrypted_backup_needs_its_key_and_every_byte_as_it_was() {
     let (source, target) = (Cluster::start(1), Cluster::start(1));
     let mut session = Session::open(source.host(0));
+    session.expect("HISTORY ENABLE 3600", "OK");
     session.expect("SET first treasure-chest", "OK");
     let key_file = |name: &str, text: &str| {
         fs::write(source.path(name), text).unwrap();
@@ -167,14 +174,9 @@ fn an_encrypted_backup_needs_its_key_and_every_byte_as_it_was() {
     let exporting = |key: &str| tallyport(&format!("export --from {} {key}", backup.display()));
 
     for (key, name) in [(&unix, "second"), (&windows, "third")] {
-        fs::remove_file(&log).ok();
-        let mut follower = Process::start(back_up(key), &log);
-        eventually("a snapshot", || {
-            fs::read_to_string(&log).ok()?.contains("backed up").then_some(())
-        });
+        let mut follower = start_following(back_up(key), &log);
         session.expect(&format!("SET {name} treasure-chest"), "OK");
         follower.stop();
-        session.expect("HISTORY ENABLE 3600", "OK");
     }
     for (key, complaint) in [(&*wrong, "wrong key"), ("", "give --key-file")] {
         for command in [back_up(key), restore(key), exporting(key)] {
