@@ -19,6 +19,7 @@ use tallyport_model::{codec, step::MAX_VALUE_BYTES};
 use super::{
     cluster::Cluster,
     crew::random,
+    encryption::Key,
     jobs::{Semaphore, Stage},
     patience::Stopped,
     store::Store,
@@ -39,6 +40,8 @@ pub struct Place {
     pub url: String,
     /// A file that the node must find there before it writes. Its `AWS_ENDPOINT` may name another server than the command's.
     pub witness: Option<String>,
+    /// The backup's own key, if it is encrypted. That is not the user's secret, and opens no other backup.
+    pub key: Option<String>,
 }
 
 /// What a node is sent: where, for which cluster, and what to do.
@@ -71,7 +74,11 @@ impl Errands {
     ) -> Result<Option<Errands>> {
         let nodes = cluster.leaders();
         let mut errands = Errands {
-            place: Place { url: store.to_string(), witness: None },
+            place: Place {
+                url: store.to_string(),
+                witness: None,
+                key: store.key().map(Key::to_text),
+            },
             nodes: nodes.len(),
             failures: Mutex::default(),
             own_jobs: [jobs; 2].map(Semaphore::new),

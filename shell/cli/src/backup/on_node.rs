@@ -18,6 +18,7 @@ use tallyport_server::{Errand, RunErrand};
 
 use super::{
     crew::random,
+    encryption::Key,
     errands::{Order, Place},
     scratch::Scratch,
     store::Store,
@@ -101,7 +102,8 @@ impl Node {
         if let Some((_, store)) = stores().iter().find(|(known, _)| *known == place) {
             return Ok(store.clone());
         }
-        let store = Arc::new(Store::open(place.url.clone().into())?);
+        let key = place.key.as_deref().map(|it| Key::parse(it).context("its key is malformed"));
+        let store = Arc::new(Store::open(place.url.clone().into())?.with_key(key.transpose()?));
         // mutant: node_finds_witness
         if let Some(name) = &place.witness {
             ensure!(

@@ -118,6 +118,10 @@ impl Store {
         Store { key, ..self }
     }
 
+    pub fn key(&self) -> Option<&Key> {
+        self.key.as_ref()
+    }
+
     fn encrypt<'a>(&self, contents: &'a [u8]) -> Result<Cow<'a, [u8]>> {
         self.key.as_ref().map_or(Ok(contents.into()), |key| Ok(key.encrypt(contents)?.into()))
     }

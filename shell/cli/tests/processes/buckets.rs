@@ -141,3 +141,24 @@ fn a_node_writes_only_where_it_is_allowed_and_only_to_the_commands_own_bucket() 
         assert!(Session::open(target.host(0)).send(nonsense).starts_with("-ERR"), "{nonsense}");
     }
 }
+
+#[test]
+fn nodes_encrypt_what_they_write_and_decrypt_what_they_restore() {
+    let bucket = Bucket::start();
+    let [source, target] = [(); 2].map(|()| cluster_allowing("s3://backups", &[&bucket]));
+    Session::open(source.host(0)).expect("MSET a 1 b 2 c 3 d 4", "OK");
+    fs::write(source.path("key"), "correct horse battery staple").unwrap();
+    let key = format!("--key-file {}", source.path("key").display());
+    Session::open(source.host(0)).expect("CONFIG SET slowlog-log-slower-than 0", "OK");
+    run(command(&bucket, &source, &format!("backup --to {URL} {key}")));
+    assert!(!Session::open(source.host(0)).ask("SLOWLOG GET 1000").contains("brief"));
+    assert!(
+        fails(command(&bucket, &target, &format!("restore --from {URL}"))).contains("--key-file")
+    );
+    // A store that has a key reads no file that is not encrypted.
+    run(command(&bucket, &target, &format!("restore --from {URL} {key}")));
+    Session::open(target.host(0)).expect("MGET a b c d", "[1 2 3 4]");
+    for method in ["PUT", "GET"] {
+        assert_eq!(Vec::from_iter(bucket.users_of(method, is_data)), ["node0"]);
+    }
+}
