@@ -22,7 +22,9 @@ use tallyport_model::{
     records::{RaftRef, ToShardRef},
     replication, verify,
 };
-use tallyport_replication::{Effect as RaftEffect, Group, News, Outlet, Report as RaftReport};
+use tallyport_replication::{
+    Effect as RaftEffect, Group, Need, News, Outlet, Report as RaftReport,
+};
 use tallyport_shard as shard;
 
 use self::{
@@ -197,17 +199,25 @@ impl Replica {
         self.raft.participation() == Participation::Diverged
     }
 
-    /// Says whether the replica needs a visit.
     #[inline(always)]
     pub fn receive_flat(
         &mut self,
         from: NodeId,
         message: &RaftRef,
         ctx: &mut WorkerContext,
-    ) -> bool {
+    ) -> Need {
         let _activity = self.enter();
-        self.may_hear(message.term)
-            && self.raft.receive_flat(from, message, &mut GroupOutlet(self.group, ctx))
+        match self.may_hear(message.term) {
+            true => self.raft.receive_flat(from, message, &mut GroupOutlet(self.group, ctx)),
+            false => Need::Nothing,
+        }
+    }
+
+    /// Writes and accepts a follower's entries. Says whether that spares it a visit.
+    #[inline(always)]
+    pub fn follow_up(&mut self, ctx: &mut WorkerContext) -> bool {
+        let _activity = self.enter();
+        self.raft.follow_up(&mut GroupOutlet(self.group, ctx))
     }
 
     pub fn receive_raft_message(&mut self, from: NodeId, message: replication::Message) {

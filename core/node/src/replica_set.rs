@@ -1,7 +1,8 @@
 //! A worker's replicas, and the scheduler that decides which of them a turn visits.
 //!
 //! The worker runs exactly the replicas that the latest [`PlacementView`] gives it. A replica is
-//! *touched* when it gets input or its timer falls due, and a turn costs nothing for the others.
+//! *touched* when it gets input or its timer falls due, and a turn costs nothing for the others. A follower
+//! that has only had entries, or written them, gets a follow-up instead, which is far less than a visit.
 
 mod by_group;
 mod log_budget;
@@ -30,7 +31,7 @@ use tallyport_model::{
     replication, verify,
 };
 use tallyport_placement::{PlacementView, ReplicaAssignment, RunStatus};
-use tallyport_replication::{Group, Identity};
+use tallyport_replication::{Group, Identity, Need};
 use tallyport_shard::{CachePledge, SharedRoom};
 
 use self::{by_group::ByGroup, log_budget::LogBudget, lost_writes::LostWrites};
@@ -55,6 +56,8 @@ pub(crate) struct ReplicaSet {
     damaged: BTreeMap<GroupId, DamagedReplica>,
     /// The replicas that this turn visits, each once.
     touched: Vec<GroupId>,
+    /// The followers that have asked for a follow-up. Any may since have been touched or stopped.
+    following: Vec<GroupId>,
     /// Each slot's `timer`, in the order in which they fall due.
     timers: BTreeSet<(Instant, GroupId)>,
     /// Whether any replica's ack has changed since that was last asked.
@@ -106,6 +109,7 @@ impl ReplicaSet {
             recovered: ours.map(|found| (found.group, found.clone())).collect(),
             damaged: BTreeMap::new(),
             touched: Vec::new(),
+            following: Vec::new(),
             timers: BTreeSet::new(),
             has_ack_changed: false,
             evidence: recovered.evidence,
@@ -165,9 +169,9 @@ impl ReplicaSet {
         ctx: &mut WorkerContext,
     ) {
         let Some(slot) = self.running.get_mut(&group) else { return };
-        if slot.within_budget(&mut self.log_budget, |it| it.receive_flat(from, message, ctx)) {
-            slot.touch(group, &mut self.touched);
-        }
+        let need =
+            slot.within_budget(&mut self.log_budget, |it| it.receive_flat(from, message, ctx));
+        slot.note_need((group, need), &mut self.following, &mut self.touched);
     }
 
     /// The same for any other.
@@ -186,6 +190,14 @@ impl ReplicaSet {
         slot.within_budget(&mut self.log_budget, |replica| {
             replica.receive_raft_message(from, message)
         });
+    }
+
+    /// Tells a replica that a write of its log is durable.
+    #[inline(always)]
+    pub fn note_appended(&mut self, group: GroupId, replica: ReplicaId, write: u64) {
+        let Some(slot) = self.running.get_mut(&group) else { return };
+        let need = slot.replica.raft.on_appended(replica, write);
+        slot.note_need((group, need), &mut self.following, &mut self.touched);
     }
 
     /// Tells a replica whether the worker's others leave it room to take a snapshot.
@@ -207,6 +219,15 @@ impl ReplicaSet {
         if self.next_timer().is_some_and(|timer| timer <= ctx.router.now()) {
             self.touch_due(ctx.router.now());
         }
+        for &group in &self.following {
+            if let Some(slot) = self.running.get_mut(&group)
+                && !slot.touched
+                && !slot.replica.follow_up(ctx)
+            {
+                slot.touch(group, &mut self.touched);
+            }
+        }
+        self.following.clear();
         let mut serving = 0;
         for nth in 0..self.touched.len() {
             let group = self.touched[nth];
@@ -287,7 +308,11 @@ impl ReplicaSet {
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        if self.touched.is_empty() { self.next_timer() } else { Some(now) }
+        if self.touched.is_empty() && self.following.is_empty() {
+            self.next_timer()
+        } else {
+            Some(now)
+        }
     }
 
     pub fn next_timer(&self) -> Option<Instant> {
@@ -622,6 +647,20 @@ impl ReplicaSlot {
         let result = work(&mut self.replica);
         budget.recharge(&mut self.log_bytes, self.replica.raft.memory());
         result
+    }
+
+    #[inline(always)]
+    fn note_need(
+        &mut self,
+        (group, need): (GroupId, Need),
+        following: &mut Vec<GroupId>,
+        touched: &mut Vec<GroupId>,
+    ) {
+        match need {
+            Need::Nothing => {}
+            Need::FollowUp => following.push(group),
+            Need::Turn => _ = self.touch(group, touched),
+        }
     }
 
     fn touch(&mut self, group: GroupId, touched: &mut Vec<GroupId>) -> &mut Replica {

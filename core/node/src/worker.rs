@@ -453,9 +453,7 @@ impl Worker {
     fn note_appended(&mut self, (group, id): (GroupId, ReplicaId), write: u64, sync_seq: u64) {
         self.ctx.metrics_sampler.note_appended(group, write, self.ctx.router.now());
         self.status_reporter.synced(sync_seq);
-        if let Some(replica) = self.replica_set.touch(group) {
-            replica.raft.on_appended(id, write);
-        }
+        self.replica_set.note_appended(group, id, write);
     }
 
     #[inline(never)]

@@ -81,6 +81,17 @@ impl Outlet for Vec<Effect> {
     }
 }
 
+/// What a group needs of its owner after an input.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    /// Nothing that it did not need before.
+    Nothing,
+    /// A [follow-up](crate::Group::follow_up), or else a turn.
+    FollowUp,
+    /// A turn, after which its effects must be taken.
+    Turn,
+}
+
 /// The counts of an [`Effect::Committed`] and an [`Effect::Confirmed`] that come after all other effects.
 /// Each is zero if there is none.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -19,6 +19,8 @@ use crate::{context::Context, warm_up::WarmUp};
 
 /// Bounds a page of entries that are too small to reach its limit in bytes.
 const MAX_PAGE_ENTRIES: u64 = 4096;
+/// A checkpoint is given room for at least this many entries.
+const FEW_BODIES: usize = 32;
 /// The memory that a fetch is charged until its entries arrive, since their size is not known.
 const FETCH_CHARGE: usize = 1 << 20;
 /// While a group commits without them, followers catch up only this many times as fast as it does,
@@ -185,7 +187,8 @@ impl Applier {
     #[inline(never)]
     pub fn checkpoint(&mut self, ctx: &mut Context) {
         let (Some(next), Some(position)) = (self.next.take(), self.applied) else { return };
-        self.usual_bodies = (next.bodies.len() * 3 / 2).min(MAX_PAGE_ENTRIES as usize);
+        self.usual_bodies =
+            (next.bodies.len() * 3 / 2).clamp(FEW_BODIES, MAX_PAGE_ENTRIES as usize);
         self.pending.push_back(Checkpoint {
             index: position.index,
             bytes: next.bytes,

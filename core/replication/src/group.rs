@@ -23,7 +23,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    api::{Effect, News, Outlet, Report, Tuning},
+    api::{Effect, Need, News, Outlet, Report, Tuning},
     apply::Applier,
     arena::Arena,
     context::Context,
@@ -59,6 +59,10 @@ pub struct Group {
     /// The number of the heartbeat interval in which this replica last sent heartbeats.
     last_heartbeat: u64,
     wants_turn: bool,
+    /// It follows, and has had only entries by the short path or the results of its writes.
+    wants_follow_up: bool,
+    /// A [follow-up](Group::follow_up) has left committed entries for the next turn to apply.
+    has_put_off: bool,
 
     owed: steady::Owed,
     arena: Arena,
@@ -102,12 +106,17 @@ impl Group {
 
     /// The same for a [`DiskCompletion::Appended`].
     #[inline]
-    pub fn on_appended(&mut self, replica: ReplicaId, write: u64) {
-        if replica == self.ctx.replica {
-            self.wants_turn = true;
-            self.writer.on_durable(&mut self.ctx, WriteId(write));
-            self.observe_raft();
+    pub fn on_appended(&mut self, replica: ReplicaId, write: u64) -> Need {
+        if replica != self.ctx.replica {
+            return Need::Nothing;
         }
+        self.writer.on_durable(&mut self.ctx, WriteId(write));
+        if self.leadership.is_none() && self.ctx.raft.role == Role::Follower {
+            return self.ask_for_follow_up();
+        }
+        self.wants_turn = true;
+        self.observe_raft();
+        Need::Turn
     }
 
     #[inline(never)]
@@ -137,6 +146,9 @@ impl Group {
     /// Does all that the inputs since the last turn call for, and whatever has fallen due.
     #[inline]
     pub fn turn(&mut self, now: Instant, out: &mut impl Outlet) {
+        if self.wants_follow_up && !self.wants_turn && now < self.next_tick {
+            self.follow_up(out);
+        }
         if (self.wants_turn || now >= self.deadline()) && !self.disk_status.is_stopped() {
             self.take_turn(now, out);
         }
@@ -154,7 +166,7 @@ impl Group {
         self.flush();
         self.shorten_tail();
         self.fetch_if_needed();
-        self.wants_turn = false;
+        (self.wants_turn, self.wants_follow_up, self.has_put_off) = (false, false, false);
         self.was_idle = self.is_idle();
     }
 
@@ -163,7 +175,7 @@ impl Group {
     pub fn deadline(&self) -> Instant {
         match self.leadership.as_ref().and_then(|leadership| leadership.read_index.deadline()) {
             _ if self.disk_status.is_stopped() => Instant(u64::MAX),
-            _ if self.wants_turn => Instant(0),
+            _ if self.wants_turn || self.wants_follow_up => Instant(0),
             Some(due) => self.next_tick.min(due),
             None if self.was_idle && self.is_idle() => {
                 let interval = self.ctx.heartbeat_interval().as_nanos() as u64;
@@ -209,8 +221,9 @@ impl Group {
         let missed = ((now - self.next_tick).as_nanos() / tuning.tick.as_nanos()) as usize;
         let deferred = if self.was_idle { missed.min(tuning.heartbeat_ticks - 1) } else { 0 };
         self.next_tick = tick_after(now, tuning);
-        let has_just_heard =
-            self.wants_turn && self.leadership.is_none() && self.ctx.raft.election_elapsed == 0;
+        let has_just_heard = (self.wants_turn || self.wants_follow_up)
+            && self.leadership.is_none()
+            && self.ctx.raft.election_elapsed == 0;
         // These only advance the timers, since the owner must get a turn between two of a tick's actions.
         for _ in 0..deferred {
             self.ctx.age = self.ctx.age + self.ctx.tuning.tick;

@@ -50,5 +50,5 @@ mod warm_up;
 mod wire;
 mod write;
 
-pub use api::{Effect, Followed, Identity, LogState, News, Outlet, Report, Tuning};
+pub use api::{Effect, Followed, Identity, LogState, Need, News, Outlet, Report, Tuning};
 pub use group::Group;

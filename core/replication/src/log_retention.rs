@@ -29,6 +29,10 @@ impl LogRetention {
         (self.requested, self.pressure) = (through, pressure);
     }
 
+    pub fn requested(&self) -> u64 {
+        self.requested
+    }
+
     /// What a leader tells its followers.
     pub fn needed_after(&self) -> u64 {
         self.needed_after

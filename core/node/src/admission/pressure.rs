@@ -135,7 +135,8 @@ impl PressureMeter {
 
     /// The averages, once `sample` has held for the time `length`.
     fn blend(&self, averages: Averages, sample: Averages, length: Duration) -> Averages {
-        let weight = |targets: u32| length.div_duration_f32(length + self.target * targets);
+        let (length, target) = (length.as_secs_f32(), self.target.as_secs_f32());
+        let weight = |targets: u32| length / (length + target * targets as f32);
         // The floor keeps them clear of subnormal numbers, which are slow.
         let mix = |old: f32, new: f32, weight: f32| (old + (new - old) * weight).max(f32::EPSILON);
         Averages {

@@ -3,8 +3,6 @@
 //! Control messages have frames of their own, since they overtake the others. A frame is closed early
 //! when it is full, and a message that must travel alone closes the one that came before it.
 
-use std::vec::Drain;
-
 use tallyport_model::{
     Address, Endpoint, HashMap, NodeId,
     frame::{FramePool, OpenFrame, Route, WorkerId},
@@ -29,9 +27,7 @@ pub(super) struct Post {
     /// The nodes that have another number of workers than this one. In most clusters there is none.
     unlike: HashMap<NodeId, u16>,
     /// The first is for this worker itself, and is always there.
-    open: Vec<OpenFrame>,
-    /// The key of each.
-    keys: Vec<Key>,
+    open: Vec<(OpenFrame, Key)>,
     /// A hash table of the others' places, in which zero is free. It takes only eight lines of the cache.
     places: [u8; 1 << SLOT_BITS],
     /// Whether one of the others has been closed early, and so may have no record.
@@ -44,17 +40,9 @@ pub(super) struct Post {
 impl Post {
     pub fn new(here: WorkerId) -> Post {
         let (unlike, may_have_empty, closed, pool) = Default::default();
-        let open = vec![OpenFrame::new(Route { from: here, to: here }, Vec::new())];
-        Post {
-            here,
-            unlike,
-            open,
-            keys: vec![(here.node, 0)],
-            places: [0; _],
-            may_have_empty,
-            closed,
-            pool,
-        }
+        let open =
+            vec![(OpenFrame::new(Route { from: here, to: here }, Vec::new()), (here.node, 0))];
+        Post { here, unlike, open, places: [0; _], may_have_empty, closed, pool }
     }
 
     /// A frame has come from this worker, which says how many its node has.
@@ -98,7 +86,7 @@ impl Post {
         if is_alone {
             self.close(place);
         }
-        let frame = &mut self.open[place];
+        let frame = &mut self.open[place].0;
         if let Some(earlier) = frame.push_within(FULL_BYTES, from, to.endpoint, message) {
             self.closed.push(earlier);
         }
@@ -116,7 +104,7 @@ impl Post {
         loop {
             match usize::from(self.places[slot]) {
                 0 => return self.open_frame(slot, key, to),
-                place if self.keys[place] == key => return place,
+                place if self.open[place].1 == key => return place,
                 _ => slot = (slot + 1) % self.places.len(),
             }
         }
@@ -129,8 +117,7 @@ impl Post {
         }
         let place = self.open.len();
         self.places[slot] = place as u8;
-        self.keys.push(key);
-        self.open.push(OpenFrame::new(Route { from: self.here, to }, self.pool.take()));
+        self.open.push((OpenFrame::new(Route { from: self.here, to }, self.pool.take()), key));
         place
     }
 
@@ -150,7 +137,7 @@ impl Post {
 
     #[inline(never)]
     fn close(&mut self, place: usize) {
-        let frame = &mut self.open[place];
+        let frame = &mut self.open[place].0;
         if !frame.is_empty() {
             let next = OpenFrame::new(frame.route(), self.pool.take());
             self.closed.push(std::mem::replace(frame, next));
@@ -161,7 +148,7 @@ impl Post {
     /// Whether the worker's open frame for itself has a record.
     #[inline]
     pub fn has_local(&self) -> bool {
-        !self.open[0].is_empty()
+        !self.open[0].0.is_empty()
     }
 
     pub fn close_local(&mut self) {
@@ -182,13 +169,12 @@ impl Post {
 
     /// Gives up the frames for all other workers.
     #[inline]
-    pub fn take_others(&mut self) -> Drain<'_, OpenFrame> {
+    pub fn take_others(&mut self) -> impl Iterator<Item = OpenFrame> {
         if std::mem::take(&mut self.may_have_empty) {
-            self.open.extract_if(1.., |frame| frame.is_empty()).for_each(drop);
+            self.open.extract_if(1.., |(frame, _)| frame.is_empty()).for_each(drop);
         }
         self.places.fill(0);
-        self.keys.truncate(1);
-        self.open.drain(1..)
+        self.open.drain(1..).map(|(frame, _)| frame)
     }
 }
 

@@ -103,9 +103,9 @@ impl Worker {
                 let arrival = Arrival { frame, record };
                 if record.is_for_shard() && bound == Bound::Applies && !self.backlog.admits() {
                     self.backlog.hold(frame, record, &mut self.ctx.router.counters);
-                } else if waves.push(arrival) {
+                } else if let Some(is_full) = waves.push(arrival) {
                     self.replica_set.prefetch(record.group(), &mut fetched);
-                    if waves.is_full() {
+                    if is_full {
                         self.deliver_waves(waves, quick_load);
                     }
                 } else {
@@ -182,17 +182,17 @@ impl Worker {
             self.deliver_raft(raft);
         }
         while !replies.is_empty() {
-            replies.advance(self.deliver_replies(replies));
+            self.deliver_replies(&mut replies);
         }
         while !requests.is_empty() {
-            requests.advance(self.deliver_requests(requests, quick_load));
+            self.deliver_requests(&mut requests, quick_load);
         }
         waves.clear();
     }
 
     #[inline(never)]
     fn deliver_raft(&mut self, run: Run) {
-        for Arrival { frame, record } in run.iter() {
+        for Arrival { frame, record } in run {
             if record.is_between_peers()
                 && let Some(message) = record.to_raft()
             {
@@ -204,41 +204,39 @@ impl Worker {
         }
     }
 
-    /// Delivers the first few replies, and says how many.
+    /// Delivers the first few replies.
     #[inline(never)]
-    fn deliver_replies(&mut self, run: Run) -> usize {
+    fn deliver_replies(&mut self, run: &mut Run) {
         let mut views = Views::new();
-        for it in run.iter().take(LOOK_AHEAD) {
+        for it in run.clone().take(LOOK_AHEAD) {
             let view = next_view(&mut views);
             it.record.open_for_coordinator(view);
             view.iter().for_each(|reply| self.ctx.coordinator_host.prefetch(reply));
         }
-        for (view, it) in views.iter().zip(run.iter()) {
+        for (view, it) in views.iter().zip(run) {
             if !view.as_ref().is_some_and(|view| self.deliver_reply(it, view)) {
                 self.ctx.router.counters.dropped += 1;
             }
         }
-        views.len()
     }
 
     /// The same for requests.
     #[inline(never)]
-    fn deliver_requests(&mut self, run: Run, quick_load: &mut QuickLoad) -> usize {
+    fn deliver_requests(&mut self, run: &mut Run, quick_load: &mut QuickLoad) {
         let mut views = Views::new();
-        self.open_requests(run, &mut views);
-        for (view, it) in views.iter_mut().zip(run.iter()) {
+        self.open_requests(run.clone(), &mut views);
+        for (view, it) in views.iter_mut().zip(run) {
             if !view.as_mut().is_some_and(|view| self.deliver_request(it, view, quick_load)) {
                 self.ctx.router.counters.dropped += 1;
             }
         }
-        views.len()
     }
 
     /// Opens the first few requests and fetches what they will use.
     #[inline(never)]
     fn open_requests<'a>(&self, run: Run<'a, '_>, views: &mut Views<ToShardRef<'a>>) {
         let mut prefetch = Prefetch::default();
-        for Arrival { record, .. } in run.iter().take(LOOK_AHEAD) {
+        for Arrival { record, .. } in run.take(LOOK_AHEAD) {
             let view = next_view(views);
             record.open_for_shard(view);
             if let Some(request) = view

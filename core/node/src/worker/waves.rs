@@ -4,6 +4,8 @@
 //! allows any order, and this one finishes work before it begins more: a lock is released before a
 //! request can meet it, and a read comes before the writes that it would have to wait for.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 use tallyport_model::{
     Address,
@@ -68,35 +70,45 @@ impl Arrival<'_> {
 
 /// Flat records that have yet to be delivered. A *wave* is those of one kind, as they arrived.
 pub(super) struct Waves<'a> {
-    sizes: [u8; WAVES],
-    ranks: [u8; MOST_RECORDS],
     arrived: SmallVec<[Arrival<'a>; MOST_RECORDS]>,
-    /// Their places, wave by wave.
-    ordered: [u8; MOST_RECORDS],
+    /// The place of the record that follows each in its wave, and then that of each wave's first.
+    next: [u8; 256],
+    /// Where in `next` each wave's next record is to be named.
+    ends: [u8; WAVES],
 }
 
 /// Some records, in the order of their delivery.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Run<'a, 'b> {
     arrived: &'b [Arrival<'a>],
-    places: &'b [u8],
+    next: &'b [u8; 256],
+    at: u8,
 }
+
+/// No record has this place.
+const END: u8 = u8::MAX;
+const EMPTY_ENDS: [u8; WAVES] = {
+    let (mut ends, mut rank) = ([0; WAVES], 0);
+    while rank < WAVES {
+        (ends[rank], rank) = ((MOST_RECORDS + rank) as u8, rank + 1);
+    }
+    ends
+};
 
 impl<'a> Waves<'a> {
     #[inline(always)]
     pub fn new() -> Waves<'a> {
-        Waves { sizes: [0; _], ranks: [0; _], arrived: SmallVec::new(), ordered: [0; _] }
+        Waves { arrived: SmallVec::new(), next: [END; _], ends: EMPTY_ENDS }
     }
 
-    /// Takes a record if it is of a kind that goes in waves, and says whether it did. It must not be full.
+    /// Takes a record if it is of a kind that goes in waves. Returns whether it is then full.
     #[inline(always)]
-    pub fn push(&mut self, arrival: Arrival<'a>) -> bool {
-        let rank = RANKS[usize::from(arrival.record.kind())];
-        let Some(size) = self.sizes.get_mut(usize::from(rank)) else { return false };
-        *size = size.wrapping_add(1);
-        self.ranks[self.arrived.len() % MOST_RECORDS] = rank;
+    pub fn push(&mut self, arrival: Arrival<'a>) -> Option<bool> {
+        let end = self.ends.get_mut(usize::from(RANKS[usize::from(arrival.record.kind())]))?;
+        let place = self.arrived.len();
+        self.next[usize::from(std::mem::replace(end, place as u8))] = place as u8;
         self.arrived.push(arrival);
-        true
+        Some(place == MOST_RECORDS - 1)
     }
 
     #[inline]
@@ -104,52 +116,44 @@ impl<'a> Waves<'a> {
         self.arrived.is_empty()
     }
 
-    #[inline]
-    pub fn is_full(&self) -> bool {
-        self.arrived.len() == MOST_RECORDS
-    }
-
     /// Raft's records, the replies to the coordinator and the requests to shards, each wave by wave.
     /// It must then be [cleared](Waves::clear).
     #[inline]
     pub fn sort(&mut self) -> [Run<'a, '_>; 3] {
-        let (starts, arrived, mut count) = (&mut self.sizes, &self.arrived[..], 0u8);
-        for start in starts.iter_mut() {
-            count = count.wrapping_add(std::mem::replace(start, count));
-        }
-        let (replies, requests) = (starts[RAFT.len()], starts[RAFT.len() + REPLIES.len()]);
-        for (&rank, nth) in self.ranks[..arrived.len()].iter().zip(0..=u8::MAX) {
-            let next = &mut starts[usize::from(rank)];
-            self.ordered[usize::from(*next) % MOST_RECORDS] = nth;
-            *next = next.wrapping_add(1);
-        }
-        let (rest, requests) = self.ordered[..count.into()].split_at(requests.into());
-        let (raft, replies) = rest.split_at(replies.into());
-        let run = |places| Run { arrived, places };
-        [run(raft), run(replies), run(requests)]
+        // The end of a wave leads to the first of the next. That of an empty one is its own beginning.
+        let mut join = |ranks: Range<usize>| {
+            ranks.rev().fold(END, |first, rank| {
+                self.next[usize::from(self.ends[rank])] = first;
+                self.next[MOST_RECORDS + rank]
+            })
+        };
+        let (replies, requests) = (RAFT.len(), RAFT.len() + REPLIES.len());
+        let firsts = [join(0..replies), join(replies..requests), join(requests..WAVES)];
+        let run = |at| Run { arrived: &self.arrived, next: &self.next, at };
+        [run(firsts[0]), run(firsts[1]), run(firsts[2])]
     }
 
     #[inline]
     pub fn clear(&mut self) {
-        self.sizes = [0; _];
+        self.ends = EMPTY_ENDS;
         self.arrived.clear();
     }
 }
 
-impl<'a, 'b> Run<'a, 'b> {
+impl Run<'_, '_> {
     #[inline(always)]
-    pub fn is_empty(self) -> bool {
-        self.places.is_empty()
+    pub fn is_empty(&self) -> bool {
+        self.at == END
     }
+}
+
+impl<'a, 'b> Iterator for Run<'a, 'b> {
+    type Item = &'b Arrival<'a>;
 
     #[inline(always)]
-    pub fn iter(self) -> impl Iterator<Item = &'b Arrival<'a>> {
-        self.places.iter().map(|&place| &self.arrived[usize::from(place)])
-    }
-
-    /// Leaves out the first so many.
-    #[inline(always)]
-    pub fn advance(&mut self, count: usize) {
-        self.places = &self.places[count..];
+    fn next(&mut self) -> Option<&'b Arrival<'a>> {
+        let arrival = self.arrived.get(usize::from(self.at))?;
+        self.at = self.next[usize::from(self.at)];
+        Some(arrival)
     }
 }

@@ -70,6 +70,7 @@ impl Group {
         self.ctx.effects.push(Effect::Disk(request));
     }
 
+    #[inline(always)]
     pub(super) fn next_write(&mut self, discard: Discard) -> DiskRequest {
         let standing = Standing {
             // mutant: evidence_unverified
@@ -262,7 +263,8 @@ impl Group {
 
     /// Discards what the disk wants gone, as far as the engine has flushed and nobody needs it.
     pub(super) fn trim(&mut self) {
-        let Some(applied) = self.applier.applied() else { return };
+        let is_asked = self.retention.requested() > self.ctx.log().start().index;
+        let Some(applied) = self.applier.applied().filter(|_| is_asked) else { return };
         let leadership = self.leadership.as_ref();
         let unneeded = self.retention.may_discard(&self.ctx, leadership, self.disk_space.is_full);
         let through = unneeded.min(self.applier.flushed()).min(applied.index);

@@ -21,6 +21,11 @@ impl Group {
         if self.disk_status.is_stopped() {
             return;
         }
+        // A witness says who votes only if it has applied all that is committed.
+        // mutant: put_off_ends_at_any_message
+        if std::mem::take(&mut self.has_put_off) {
+            self.apply();
+        }
         // A round changes nothing that a turn would act on, unless it brings news of an incarnation.
         self.wants_turn |= message.known.is_some()
             || message.incarnation > self.incarnations.known(message.from)

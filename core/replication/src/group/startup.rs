@@ -190,6 +190,8 @@ impl Group {
             was_idle: false,
             last_heartbeat: 0,
             wants_turn: true,
+            wants_follow_up: false,
+            has_put_off: false,
             owed: Default::default(),
             arena: Default::default(),
             writer,

@@ -3,6 +3,9 @@
 //! These messages are read where they arrived, and are written straight to the owner's [`Outlet`]. The path
 //! takes one only if it changes no term, role, leader or incarnation, and an entry only if it lands at the very end of
 //! the log. Anything else becomes an owned message, and meets all the rules of [`Group::receive`].
+//!
+//! A follower that has had nothing else needs no turn. It writes the entries and accepts them, and applies
+//! them all together at its next tick, since it serves nobody.
 
 use bytes::Bytes;
 use tallyport_model::{
@@ -13,7 +16,15 @@ use tallyport_model::{
 };
 
 use super::Group;
-use crate::{api::Outlet, disk_verification::DiskStatus, leader::flow_control, raft::Role};
+use crate::{
+    api::{Need, Outlet},
+    disk_verification::DiskStatus,
+    leader::flow_control,
+    raft::Role,
+};
+
+/// A follower that has more than this of its log in memory applies it without waiting for a tick.
+const MAX_PUT_OFF_BYTES: usize = 64 << 10;
 
 /// The entries after `answered` and through `taken` came by the short path, and have yet to be accepted.
 #[derive(Default)]
@@ -23,14 +34,14 @@ pub(super) struct Owed {
 }
 
 impl Group {
-    /// Takes a flat message that came from the node `sender`. Says whether the group needs a turn, or has news.
+    /// Takes a flat message that came from the node `sender`.
     #[inline]
     pub fn receive_flat(
         &mut self,
         sender: NodeId,
         message: &RaftRef,
         out: &mut impl Outlet,
-    ) -> bool {
+    ) -> Need {
         let &RaftRef { from, term, health, .. } = message;
         let is_routine = (message.to, from.node()) == (self.ctx.replica, sender)
             // mutant: short_path_in_own_term
@@ -49,10 +60,11 @@ impl Group {
             {
                 self.retention.note_needed_after(needed_after);
                 self.take_entry(changes, commit);
+                return self.ask_for_follow_up();
             }
             BodyRef::RoundRequest { round } if is_from_leader && !self.ctx.is_blank() => {
                 self.send_round(from, BodyRef::RoundResponse { round }, out);
-                return false;
+                return Need::Nothing;
             }
             BodyRef::Accepted { index } if self.hear_peer(from, Some(health)) => {
                 self.wants_turn = true;
@@ -63,7 +75,40 @@ impl Group {
             }
             _ => self.receive_owned(sender, message),
         }
-        true
+        Need::Turn
+    }
+
+    #[inline(always)]
+    pub(super) fn ask_for_follow_up(&mut self) -> Need {
+        match std::mem::replace(&mut self.wants_follow_up, true) {
+            true => Need::Nothing,
+            false => Need::FollowUp,
+        }
+    }
+
+    /// Writes and accepts a follower's entries, in place of a turn. Says whether that was enough. If so, the group
+    /// has no effects, and its deadline is as it was after its last turn.
+    #[inline(never)]
+    pub fn follow_up(&mut self, out: &mut impl Outlet) -> bool {
+        let (log, tuning) = (self.ctx.log(), &self.ctx.tuning);
+        let is_enough = !(self.wants_turn || self.was_idle)
+            && self.ctx.leader().is_some()
+            && self.ctx.effects.is_empty()
+            && self.is_steady()
+            // mutant: put_off_is_bounded
+            && log.tail_bytes() <= MAX_PUT_OFF_BYTES.min(tuning.tail_bytes)
+            && log.applied + 1 >= log.tail_start()
+            && tuning.keeps_unapplied
+            && !self.memory_limit.is_constrained()
+            && self.applier.warm_up.is_none();
+        if !is_enough {
+            self.wants_turn = true;
+        } else if std::mem::take(&mut self.wants_follow_up) {
+            self.has_put_off = true;
+            self.accept_entries(out);
+            self.write_entries(out);
+        }
+        is_enough
     }
 
     #[cold]
@@ -89,26 +134,35 @@ impl Group {
         raft.log.append(Entry { position, kind: EntryKind::Rows, body });
         raft.log.commit_to(commit.min(position.index));
         owed.answered = if owed.answered < owed.taken { owed.answered.min(last) } else { last };
-        (owed.taken, self.wants_turn) = (position.index, true);
+        owed.taken = position.index;
         self.snapshot_pacing.note_append(&self.ctx, commit);
     }
 
     /// Gives the disk the new entries, unless an earlier request is still among the effects.
-    #[inline]
+    #[inline(always)]
     pub(super) fn write_entries(&mut self, out: &mut impl Outlet) {
         if self.ctx.log().has_fresh() && self.ctx.effects.is_empty() {
-            out.write(self.next_write(Discard::Nothing));
+            self.write_to(out);
         }
     }
 
+    #[inline(never)]
+    fn write_to(&mut self, out: &mut impl Outlet) {
+        out.write(self.next_write(Discard::Nothing));
+    }
+
     /// Sends one acceptance for all the owed entries that have become durable.
-    #[inline]
+    #[inline(always)]
     pub(super) fn accept_entries(&mut self, out: &mut impl Outlet) {
         // mutant: owed_until_durable
         let index = self.owed.taken.min(self.ctx.log().persisted);
-        if index <= self.owed.answered {
-            return;
+        if index > self.owed.answered {
+            self.accept_through(index, out);
         }
+    }
+
+    #[inline(never)]
+    fn accept_through(&mut self, index: u64, out: &mut impl Outlet) {
         self.owed.answered = index;
         let raft = &self.ctx.raft;
         let Some(leader) = raft.leader.filter(|_| raft.role == Role::Follower) else { return };

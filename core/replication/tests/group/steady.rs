@@ -1,8 +1,10 @@
 //! What the short path of a healthy group must leave to the general one, and what it must wait for.
 
+use bytes::Bytes;
 use tallyport_model::{
     disk::{Entry, EntryKind, Position},
     replication::{Body, Health, KnownIncarnations, Message},
+    rows::{Change, Changes},
 };
 use tallyport_replication::Effect;
 
@@ -106,4 +108,36 @@ fn a_leader_hears_of_its_last_commit_before_it_hears_that_it_is_deposed() {
     }
     let effects: Vec<_> = harness.group(0).effects().collect();
     assert!(matches!(effects[..], [Effect::Committed(3), Effect::Deposed, ..]), "{effects:?}");
+}
+
+/// An entry that says that all before it are committed.
+fn committing_entry_after(previous: Position, changes: Bytes) -> Message {
+    let mut message = entry_after(previous);
+    let Body::Append { entries, commit, .. } = &mut message.body else { unreachable!() };
+    (entries[0].body, *commit) = (changes, previous.index);
+    message
+}
+
+#[test]
+fn a_follower_that_has_put_off_applying_still_tells_a_restarted_replica_who_votes() {
+    let (mut harness, last) = steady();
+    for index in last.index..last.index + 3 {
+        answers(&mut harness, committing_entry_after(Position { index, ..last }, Bytes::new()));
+    }
+    let body = Body::RecoveryRequest { nonce: 1, claim: None };
+    let sent = answers(&mut harness, Message::new(replica(2), replica(1), 0, Health::Busy, body));
+    let Body::RecoveryResponse { state, .. } = &sent[0].body else { panic!("{sent:?}") };
+    assert!(state.membership.is_some());
+}
+
+#[test]
+fn a_follower_applies_a_flood_of_entries_without_waiting_for_a_tick() {
+    let (mut harness, last) = steady();
+    let mut changes = Changes::default();
+    changes.push(Change::Put { row: b"row", value: &[0; 50_000] });
+    let changes = changes.take();
+    for index in last.index..last.index + 50 {
+        answers(&mut harness, committing_entry_after(Position { index, ..last }, changes.clone()));
+    }
+    assert!(harness.report(1).stored > last.index);
 }
