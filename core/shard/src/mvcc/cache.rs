@@ -1,9 +1,10 @@
 //! The keys that are in memory: loading them from the engine, and letting them go.
 //!
-//! This is a write-back cache with CLOCK eviction. A key stays until the engine has its last write,
+//! This is a write-back cache with CLOCK [eviction]. A key stays until the engine has its last write,
 //! so a load never returns anything stale. A request pins its keys for as long as it needs them.
 
 mod commit;
+mod eviction;
 mod index;
 mod keys;
 mod new_receipts;
@@ -25,7 +26,10 @@ use tallyport_model::{
     step::Timed,
 };
 
-pub use self::new_receipts::{ReceiptPlace, UnusedId, write_receipt};
+pub use self::{
+    eviction::{LOAD_STEPS, SWEEP_STEPS},
+    new_receipts::{ReceiptPlace, UnusedId, write_receipt},
+};
 use self::{
     index::{Index, NameHash},
     keys::Keys,
@@ -50,15 +54,8 @@ use crate::{
     row_keys::{self, FieldKey, KeyRow, Space},
 };
 
-/// The most keys that a sweep, and that a load, looks at for something to evict. When all of them
-/// are pinned, each look is wasted.
-pub const SWEEP_STEPS: usize = 8192;
-pub const LOAD_STEPS: usize = 32;
 /// Each field's row repeats the key's name. A hash whose rows would repeat more than this is large.
 const MAX_REPEATED_NAME_BYTES: usize = 8 << 20;
-/// A hash sheds this much more than the cache is over its budget, and no more than that at once.
-const SHED_SLACK: usize = 1 << 20;
-const MAX_SHED_BYTES: usize = 32 << 20;
 
 /// Something that waits for a load.
 #[derive(Debug, Clone, Copy)]
@@ -195,7 +192,7 @@ impl Cache {
         let index = if space == Space::Data { &mut self.data } else { &mut self.receipts };
         let hash = NameHash::of(name);
         if let Some(id) = index.find(hash, |id| self.keys[id.0 as usize].name == *name) {
-            self.keys[id.0 as usize].recently_used = true;
+            self.keys[id.0 as usize].idle_passes = 0;
             return id;
         }
         let mut key = Key::new(space, name.clone());
@@ -224,7 +221,7 @@ impl Cache {
             && key.has(&Part::Head)
             && range.contains(key.slot)
         {
-            key.recently_used = true;
+            key.idle_passes = 0;
             return Some(id);
         }
         self.find_and_load(name, range, engine)
@@ -595,70 +592,6 @@ impl Cache {
         {
             self.receipt_keys.pop_front();
             self.unpin(id);
-        }
-    }
-
-    /// Evicts keys until the budget is met, sparing those used since the hand last passed.
-    pub fn trim(&mut self, steps: usize) {
-        for _ in 0..steps.min(2 * self.keys.capacity()) {
-            if self.bytes() <= self.budget {
-                return;
-            }
-            self.clock_hand = (self.clock_hand + 1) % self.keys.capacity();
-            let Some(key) = self.keys.get_mut(self.clock_hand) else { continue };
-            let spared = std::mem::take(&mut key.recently_used);
-            let id = KeyId(self.clock_hand as u32);
-            if !spared && self.may_evict(&self[id]) {
-                self.evict(id);
-            } else {
-                self.shed_fields(id, 0);
-                if !spared {
-                    self.shed_string(id);
-                }
-            }
-        }
-    }
-
-    /// A request pins its keys while it waits for memory or for a lock, and an intent until it is
-    /// resolved. Each loads what it lacks before it runs, so none needs a long string meanwhile.
-    fn shed_string(&mut self, id: KeyId) {
-        let key = &self[id];
-        let is_stored =
-            key.written_in.max(key.certain_after) <= self.stored && !self.is_recently_written(key);
-        if is_stored && key.loads == 0 && self.held_since.is_none() {
-            self.change(id, Key::shed_string);
-        }
-    }
-
-    /// Also makes room for so many bytes that are about to be loaded.
-    fn shed_fields(&mut self, id: KeyId, incoming: usize) {
-        let wanted =
-            incoming + MAX_SHED_BYTES.min(self.bytes().saturating_sub(self.budget) + SHED_SLACK);
-        let stored = self.stored;
-        // mutant: pin_keeps_fields
-        let stored = self.held_since.map_or(stored, |(_, batch)| stored.min(batch.previous()));
-        self.change(id, |key| key.shed_fields(stored, wanted));
-    }
-
-    fn may_evict(&self, key: &Key) -> bool {
-        // mutant: evict_stored
-        key.pins == 0 && key.loads == 0
- // mutant: evict_remembered
- && !self.is_recently_written(key) && key.written_in.max(key.certain_after) <= self.stored
-    }
-
-    fn evict(&mut self, id: KeyId) {
-        let mut key = self.keys.remove(id.0 as usize);
-        self.key_bytes -= key.bytes();
-        if key.space == Space::Receipts {
-            self.receipts.remove(NameHash::of(&key.name), id);
-            return;
-        }
-        self.data.remove(NameHash::of(&key.name), id);
-        self.discarded.extend(key.fields.discard());
-        if key.value == Value::Missing {
-            // mutant: watch_eviction
-            self.latest_deletion = self.latest_deletion.max(key.version);
         }
     }
 

@@ -60,7 +60,8 @@ pub struct Key {
     spot: u16,
     pub space: Space,
     loaded: bool,
-    pub recently_used: bool,
+    /// How often the cache's hand has passed it since it was last used. A new key starts at one.
+    pub idle_passes: u8,
     /// It stays in memory for as long as the undo log has any of this.
     past: Chain,
     /// The last batch that changed this key. Until that is stored, the engine's copy is stale.
@@ -96,7 +97,7 @@ impl Key {
             heat: ContentionRate::default(),
             pins: 0,
             loads: 0,
-            recently_used: false,
+            idle_passes: 1,
         }
     }
 

@@ -111,13 +111,14 @@ impl Shares {
     }
 
     /// What the caches may hold next, given what they and the process hold now. They take only half
-    /// of any room, since a cached byte costs more than a byte.
+    /// of any room, since a cached byte costs more than a byte. They may grow into most of the
+    /// storage's share, which is taken only as it is needed.
     pub fn cache_allowance(&self, cached: usize, resident: usize) -> usize {
         let allowance = match self.target.checked_sub(resident) {
             Some(room) => cached + room / 2,
             None => cached.saturating_sub(resident - self.target),
         };
-        allowance.clamp(self.caches / MIN_CACHE_DIVISOR, self.caches)
+        allowance.clamp(self.caches / MIN_CACHE_DIVISOR, self.caches + self.storage / 3 * 2)
     }
 }
 
@@ -214,6 +215,6 @@ mod tests {
     fn caches_give_way_to_the_rest_of_the_process_and_grow_back() {
         assert!((181..=183).contains(&settle(300 * MIB, 400 * MIB)));
         assert_eq!(settle(300 * MIB, 900 * MIB), 38);
-        assert_eq!(settle(38 * MIB, 100 * MIB), 300);
+        assert_eq!(settle(38 * MIB, 100 * MIB), 382);
     }
 }

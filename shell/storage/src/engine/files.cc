@@ -16,6 +16,7 @@
 #include "rocksdb/advanced_cache.h"
 #include "rocksdb/file_system.h"
 #include "rocksdb/options.h"
+#include "rocksdb/table.h"
 
 namespace {
 
@@ -142,6 +143,33 @@ struct BlobCache : CacheWrapper {
   }
 };
 
+// Keeps a family's indexes and filters, and none of its rows. Leaders cache those that are in use, and the
+// kernel has the rest.
+struct IndexCache : CacheWrapper {
+  using CacheWrapper::CacheWrapper;
+
+  const char* Name() const override { return "TallyportIndexes"; }
+
+  static bool has_rows(const CacheItemHelper* helper) {
+    return helper && helper->role == CacheEntryRole::kDataBlock;
+  }
+
+  Handle* Lookup(const Slice& key, const CacheItemHelper* helper, CreateContext* context,
+                 Priority priority, Statistics* statistics) override {
+    return has_rows(helper) ? nullptr : target_->Lookup(key, helper, context, priority, statistics);
+  }
+
+  Status Insert(const Slice& key, ObjectPtr block, const CacheItemHelper* helper, size_t charge,
+                Handle** handle, Priority priority, const Slice& compressed,
+                CompressionType compression) override {
+    if (!handle || !has_rows(helper)) {
+      return target_->Insert(key, block, helper, charge, handle, priority, compressed, compression);
+    }
+    *handle = target_->CreateStandalone(key, block, helper, 0, true);
+    return Status::OK();
+  }
+};
+
 }  // namespace
 
 // Returns whether the thread's reads since the last call are void.
@@ -152,6 +180,11 @@ extern "C" bool tallyport_forbid_waiting(bool is_forbidden) {
 
 extern "C" void tallyport_guard_blobs(Options* options) {
   options->blob_cache = std::make_shared<BlobCache>(options->blob_cache);
+}
+
+extern "C" void tallyport_cache_no_rows(Options* options) {
+  auto& cache = options->table_factory->GetOptions<BlockBasedTableOptions>()->block_cache;
+  cache = std::make_shared<IndexCache>(cache);
 }
 
 // The options of RocksDB's C interface hold nothing but these.

@@ -196,6 +196,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache, untidy: &Arc<Untid
     }
     options.set_block_based_table_factory(&table);
     if matches!(family, Family::Heads | Family::Leaves) {
+        page_cache::cache_no_rows(&mut options);
         // Keys lie where their names hash to. This has no setter, and changes nothing that is stored.
         let search = "block_based_table_factory={index_block_search_type=kInterpolation}";
         return options.get_options_from_string(search).expect("valid options");

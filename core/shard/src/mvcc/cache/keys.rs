@@ -57,8 +57,8 @@ impl Keys {
     }
 
     /// Every place is below this.
-    pub fn capacity(&self) -> usize {
-        self.entries.capacity()
+    pub fn places(&self) -> usize {
+        self.entries.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, &Key)> {

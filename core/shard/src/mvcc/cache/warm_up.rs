@@ -26,7 +26,7 @@ const WARMUP_KEYS_PLACES: Threshold = Threshold::new(512, 6);
 impl Cache {
     /// Keys take the first free place, so those that are wanted most tend to come first.
     pub fn warmup_keys(&self, from: u32) -> WarmupKeys {
-        let end = self.keys.capacity().min(from as usize + WARMUP_KEYS_PLACES.get());
+        let end = self.keys.places().min(from as usize + WARMUP_KEYS_PLACES.get());
         let keys = (from..end as u32).map(KeyId).filter_map(|id| {
             let key = self.get(id)?;
             let is_hash = matches!(key.value, Value::Hash { .. });
@@ -34,7 +34,7 @@ impl Cache {
             let is_useful = key.space == Space::Data && key.value != Value::Missing;
             is_useful.then(|| Cached { name: key.name.clone(), whole })
         });
-        let next = (end < self.keys.capacity()).then_some(end as u32);
+        let next = (end < self.keys.places()).then_some(end as u32);
         WarmupKeys { from, keys: keys.collect(), next, total: self.keys.len() as u32 }
     }
 
