@@ -5,6 +5,7 @@
 
 mod commit;
 mod eviction;
+mod heads;
 mod index;
 mod keys;
 mod new_receipts;
@@ -31,6 +32,7 @@ pub use self::{
     new_receipts::{ReceiptPlace, UnusedId, write_receipt},
 };
 use self::{
+    heads::Heads,
     index::{Index, NameHash},
     keys::Keys,
     new_receipts::NewReceipts,
@@ -103,6 +105,9 @@ pub struct Cache {
     data: Index,
     receipts: Index,
     new_receipts: NewReceipts,
+    heads: Heads,
+    /// Room for the head that is being evicted.
+    encoded_head: Vec<u8>,
     /// How many loads the engine has answered on the spot since the cache was last trimmed for them.
     loads_at_once: usize,
     loads: Slab<(KeyId, Part)>,
@@ -152,6 +157,8 @@ impl Cache {
             data: Index::default(),
             receipts: Index::default(),
             new_receipts: NewReceipts::default(),
+            heads: Heads::default(),
+            encoded_head: Vec::new(),
             loads_at_once: 0,
             loads: Slab::new(),
             blocked_requests: HashMap::default(),
@@ -189,10 +196,10 @@ impl Cache {
 
     /// The key of this name, which may not be loaded yet. Pin it before anything is evicted.
     pub fn find(&mut self, space: Space, name: &Blob) -> KeyId {
-        let index = if space == Space::Data { &mut self.data } else { &mut self.receipts };
+        let index = if space == Space::Data { &self.data } else { &self.receipts };
         let hash = NameHash::of(name);
         if let Some(id) = index.find(hash, |id| self.keys[id.0 as usize].name == *name) {
-            self.keys[id.0 as usize].idle_passes = 0;
+            self.keys[id.0 as usize].recently_used = true;
             return id;
         }
         let mut key = Key::new(space, name.clone());
@@ -200,8 +207,12 @@ impl Cache {
         if space == Space::Receipts {
             self.new_receipts.fill(hash, &mut key);
         }
+        if space == Space::Data {
+            self.take_head_back(&mut key, hash);
+        }
         self.key_bytes += key.bytes();
         let id = KeyId(self.keys.insert(key) as u32);
+        let index = if space == Space::Data { &mut self.data } else { &mut self.receipts };
         index.insert(hash, id);
         id
     }
@@ -221,7 +232,7 @@ impl Cache {
             && key.has(&Part::Head)
             && range.contains(key.slot)
         {
-            key.idle_passes = 0;
+            key.recently_used = true;
             return Some(id);
         }
         self.find_and_load(name, range, engine)
@@ -487,7 +498,11 @@ impl Cache {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.key_bytes + self.new_receipts.bytes + self.undo_log.bytes + self.census.bytes()
+        self.key_bytes
+            + self.heads.bytes()
+            + self.new_receipts.bytes
+            + self.undo_log.bytes
+            + self.census.bytes()
     }
 
     /// The keys that the engine may not have heard of.

@@ -60,8 +60,7 @@ pub struct Key {
     spot: u16,
     pub space: Space,
     loaded: bool,
-    /// How often the cache's hand has passed it since it was last used. A new key starts at one.
-    pub idle_passes: u8,
+    pub recently_used: bool,
     /// It stays in memory for as long as the undo log has any of this.
     past: Chain,
     /// The last batch that changed this key. Until that is stored, the engine's copy is stale.
@@ -97,7 +96,7 @@ impl Key {
             heat: ContentionRate::default(),
             pins: 0,
             loads: 0,
-            idle_passes: 1,
+            recently_used: false,
         }
     }
 

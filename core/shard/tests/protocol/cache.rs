@@ -21,6 +21,22 @@ fn a_key_stays_in_memory_until_the_engine_has_its_last_write() {
 }
 
 #[test]
+fn an_evicted_keys_head_is_used_again_and_is_never_stale() {
+    let mut harness = Harness::new();
+    let keys = || (0..100).map(|it| format!("d{it}"));
+    for round in 1..=3 {
+        keys().for_each(|key| assert_eq!(harness.run(&format!("ADD {key} 1")), "ok"));
+        harness.pass(2000);
+        harness.shard('d').leader.set_memory(12_000);
+        harness.pass(2000);
+        assert!(harness.report('d').cached_bytes <= 12_000);
+        let loaded = harness.shard('d').loaded_bytes;
+        keys().for_each(|key| assert_eq!(harness.run(&format!("GET {key}")), round.to_string()));
+        assert!(harness.shard('d').loaded_bytes - loaded < 500);
+    }
+}
+
+#[test]
 fn a_slow_load_does_not_replace_fields_that_were_written_meanwhile() {
     let mut harness = Harness::new();
     fill(&mut harness, "d", 0..3);

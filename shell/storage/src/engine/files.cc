@@ -1,14 +1,17 @@
-// The file system that RocksDB is given. It differs from the usual one in two ways.
+// The file system that RocksDB is given. It differs from the usual one in three ways.
 //
 // - It takes a spent quota for a full disk. RocksDB resumes after ENOSPC, but stops for good after
 //   EDQUOT. A failed sync is left as it is.
 // - A thread may ask to read only what the kernel's page cache holds. See page_cache.rs.
+// - Only so many blob files are open at once, however many RocksDB believes to be.
 
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstring>
+#include <map>
+#include <mutex>
 #include <utility>
 
 #include "db/blob/blob_contents.h"
@@ -97,6 +100,68 @@ struct StoredFile : FSRandomAccessFileOwnerWrapper {
   }
 };
 
+// RocksDB never closes a blob file that it has read, and each flush makes one of outcomes that may be kept
+// for years. So the one that was opened longest ago is closed, and is opened again if it is wanted.
+class BlobFile : public FSRandomAccessFile {
+  using Open = std::shared_ptr<FSRandomAccessFile>;
+  static constexpr size_t MOST_OPEN = 256;
+
+  // Files are closed outside the lock, since that may free their space.
+  struct OpenFiles {
+    std::mutex lock;
+    std::map<uint64_t, Open> by_age;
+    uint64_t opened;
+  };
+  static inline OpenFiles& files = *new OpenFiles();
+
+  const std::string name;
+  const FileOptions options;
+  mutable uint64_t number = 0;
+
+ public:
+  BlobFile(const std::string& name, const FileOptions& options) : name(name), options(options) {}
+
+  ~BlobFile() override {
+    std::unique_lock held(files.lock);
+    auto closed = files.by_age.extract(number);
+    held.unlock();
+  }
+
+  IOStatus open(Open* file, IODebugContext* debug) const {
+    std::unique_lock held(files.lock);
+    if (auto found = files.by_age.find(number); found != files.by_age.end()) {
+      *file = found->second;
+      return IOStatus::OK();
+    }
+    held.unlock();
+    std::unique_ptr<FSRandomAccessFile> opened;
+    IOStatus status = FileSystem::Default()->NewRandomAccessFile(name, options, &opened, debug);
+    if (!status.ok()) return status;
+    *file = std::move(opened);
+    held.lock();
+    // Another thread may have opened it meanwhile.
+    auto closed = files.by_age.extract(number);
+    if (files.by_age.size() >= MOST_OPEN) closed = files.by_age.extract(files.by_age.begin());
+    files.by_age.emplace(number = ++files.opened, *file);
+    held.unlock();
+    return status;
+  }
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& io, Slice* result, char* scratch,
+                IODebugContext* debug) const override {
+    Open file;
+    IOStatus status = must_not_wait ? would_wait() : open(&file, debug);
+    return status.ok() ? file->Read(offset, size, io, result, scratch, debug) : status;
+  }
+
+  IOStatus Prefetch(uint64_t offset, size_t size, const IOOptions& io,
+                    IODebugContext* debug) override {
+    Open file;
+    IOStatus status = must_not_wait ? would_wait() : open(&file, debug);
+    return status.ok() ? file->Prefetch(offset, size, io, debug) : status;
+  }
+};
+
 struct Files : FileSystemWrapper {
   Files() : FileSystemWrapper(FileSystem::Default()) {}
 
@@ -114,6 +179,13 @@ struct Files : FileSystemWrapper {
                                std::unique_ptr<FSRandomAccessFile>* file,
                                IODebugContext* debug) override {
     if (must_not_wait) return would_wait();
+    if (name.ends_with(".blob")) {
+      auto blobs = std::make_unique<BlobFile>(name, options);
+      std::shared_ptr<FSRandomAccessFile> opened;
+      IOStatus status = blobs->open(&opened, debug);
+      if (status.ok()) *file = std::move(blobs);
+      return status;
+    }
     IOStatus status = target()->NewRandomAccessFile(name, options, file, debug);
     if (status.ok()) *file = std::make_unique<StoredFile>(std::move(*file));
     return status;

@@ -1,6 +1,6 @@
 //! How RocksDB is set up. journal/decisions/storage-engine.md has the measurements behind each choice.
 //!
-//! Half of the memory budget is the one cache that rows, indexes and filters compete for. The
+//! Up to half of the memory budget is the one cache that indexes, filters and some rows compete for. The
 //! other half is in thirds: the stage, a write buffer that is filling, and one being flushed.
 
 use std::{
@@ -127,9 +127,10 @@ pub fn descriptor(
 
 pub fn family(family: Family, config: &Config, cache: &Cache, untidy: &Arc<Untidy>) -> Options {
     let buffer = config.write_buffer;
-    // This has no setter. Only the sealed families compress their blobs.
-    let level = format!("blob_compression_opts={{level={ZSTD_LEVEL}}}");
-    let mut options = Options::default().get_options_from_string(level).expect("valid options");
+    // These have no setters. Only the sealed families compress their blobs. The blocks of a table that has
+    // been deleted leave the cache at once, where they would otherwise fill it.
+    let more = format!("blob_compression_opts={{level={ZSTD_LEVEL}}};uncache_aggressiveness=300");
+    let mut options = Options::default().get_options_from_string(more).expect("valid options");
     options.set_compression_type(DBCompressionType::None);
     options.set_disable_auto_compactions(config.is_damaged);
     options.set_write_buffer_size(buffer);
@@ -321,6 +322,35 @@ mod tests {
             let found = engine.load(GROUP, &Query::Row(row.name.clone())).unwrap();
             assert_eq!(found, std::slice::from_ref(row));
         }
+    }
+
+    #[test]
+    #[cfg_attr(not(target_os = "linux"), ignore = "it lists the open files in /proc")]
+    fn only_some_blob_files_are_open_however_many_are_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = open(dir.path());
+        let (db, family) = (&disk.shared.engine.db, disk.shared.engine.family(Family::Outcomes));
+        let (values, mut uncached) = (
+            || (0..400_u16).map(|it| it.to_be_bytes().repeat(1000)),
+            rocksdb::ReadOptions::default(),
+        );
+        for value in values() {
+            db.put_cf(family, &value[..2], &value).unwrap();
+            db.flush_cf(family).unwrap();
+        }
+        uncached.fill_cache(false);
+        for value in values().chain(values()) {
+            assert!(db.get_cf_opt(family, &value[..2], &uncached).unwrap() == Some(value));
+        }
+        // The delete scheduler has some of them open too, for writing.
+        let is_blob_reader = |link: &PathBuf| {
+            let is_read = fs::symlink_metadata(link).is_ok_and(|it| it.permissions().readonly());
+            is_read
+                && fs::read_link(link).is_ok_and(|it| it.extension().is_some_and(|it| it == "blob"))
+        };
+        let links = fs_util::list(Path::new("/proc/self/fd"), |_| true).unwrap();
+        assert!((100..300).contains(&links.into_iter().filter(is_blob_reader).count()));
+        assert_eq!(disk.shared.engine.blob_files(Family::Outcomes), 400);
     }
 
     #[test]

@@ -145,16 +145,22 @@ impl Engine {
         prefix: &[u8],
         scan: impl FnOnce(&mut Cursor) -> Option<Vec<Row>>,
     ) -> Option<Vec<Row>> {
+        // Other rows may be compressed, as in `try_load`.
+        let is_data = Prefix::of(prefix) == Some(Prefix::Data);
+        let options = || {
+            let tier = if is_data { ReadTier::All } else { ReadTier::BlockCache };
+            let mut options = for_whole_prefix(prefix, reading(tier));
+            options.set_max_skippable_internal_keys(INLINE_SKIPS);
+            options
+        };
         self.scan_miss_estimator.attempt(|| {
-            let options = || {
-                let mut options = for_whole_prefix(prefix, reading(ReadTier::BlockCache));
-                options.set_max_skippable_internal_keys(INLINE_SKIPS);
-                options
-            };
             let source = Source::Live(self.stages.of(group).runs_at_once()?);
-            self.walk(group, Span::under(prefix), Family::under(prefix), source, options, |rows| {
-                rows.timeout = INLINE_SKIPS;
-                scan(rows)
+            let (span, families) = (Span::under(prefix), Family::under(prefix));
+            without_waiting(|| {
+                self.walk(group, span, families, source, options, |rows| {
+                    rows.timeout = INLINE_SKIPS;
+                    scan(rows).ok_or(())
+                })
             })
         })
     }

@@ -179,12 +179,13 @@ impl Scrubber<'_> {
         let first = keys::row(group, &self.place.name);
         cursor.seek(&first);
         let (mut piece, mut last, mut large) = (Piece::default(), first.to_vec(), 0);
+        let mut read_again = 0;
         let most_stored = match family.is_sealed() {
             true => self.engine.stored_chunk_size(family) as usize,
             false => usize::MAX,
         };
         while let Some((key, value)) = cursor.item() {
-            if piece.bytes.max(piece.stored) >= PIECE_BYTES {
+            if piece.bytes.max(piece.stored).max(read_again) >= PIECE_BYTES {
                 piece.next = Some(key[keys::ROW_HEADER..].into());
                 break;
             }
@@ -195,6 +196,10 @@ impl Scrubber<'_> {
                 Family::Bounds => 0,
                 _ => key.len() + value.len(),
             };
+            // mutant: scrub_finds_empty_leaves
+            if family == Family::Bounds {
+                read_again += self.engine.report_if_empty(key)?;
+            }
             piece.stored += key.len() - shared + value.len().min(most_stored);
             if value.len() as u64 >= COMPRESSED_BLOB_BYTES {
                 large += value.len();

@@ -272,7 +272,7 @@ fn empty_page_cache(dir: &std::path::Path) {
 
 #[test]
 fn reading_one_head_brings_its_neighbours_into_the_cache_however_large_their_hashes() {
-    let dir = scratch();
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut harness = Harness::open(dir.path());
     harness.append(1, Discard::Nothing, vec![]);
     let field = |key, nth: u8| [head(key), vec![0, nth]].concat();
@@ -284,6 +284,9 @@ fn reading_one_head_brings_its_neighbours_into_the_cache_however_large_their_has
     let query = |key| Query::Row(Blob::new(&head(key)));
     harness.load(1, query(0));
     empty_page_cache(dir.path());
+    // Only the kernel caches these rows.
+    assert_eq!(harness.disk.try_load(GroupId(1), &query(0)), None);
+    harness.load(1, query(0));
     assert!((1..30).all(|key| harness.disk.try_load(GroupId(1), &query(key)).is_some()));
 }
 

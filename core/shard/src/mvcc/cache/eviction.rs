@@ -1,15 +1,17 @@
 //! What the cache lets go of when it is over its budget.
 //!
-//! A hand goes round the keys, and counts how often it has passed each since that was last used. A miss costs
-//! about the same whatever it loads, so the smaller a key, the more passes it outlasts. A hash gives up its
-//! fields first, and then stays as a small key. See journal/decisions/one-cache.md.
+//! A hand goes round the keys, and evicts those that have not been used since it last passed. Their
+//! [heads](super::heads) stay longer.
 
 use tallyport_model::coverage;
 
 use super::{Cache, index::NameHash};
 use crate::{
     ids::KeyId,
-    mvcc::{fields::Fields, header::Value, key::Key},
+    mvcc::{
+        header::{self, KeyMeta, Value},
+        key::{Key, Part},
+    },
     row_keys::Space,
 };
 
@@ -17,62 +19,38 @@ use crate::{
 /// are pinned, each look is wasted.
 pub const SWEEP_STEPS: usize = 8192;
 pub const LOAD_STEPS: usize = 32;
-/// So many keys that are only passed count as one that is looked at.
-const PASSES_PER_STEP: usize = 8;
-/// An unused key outlasts one pass, and one more for each time that it would fit into so many bytes.
-const WORTH_BYTES: usize = 2 << 10;
-const MOST_PASSES: usize = 2 + WORTH_BYTES / size_of::<Key>();
-/// Once the cache is over its budget by this fraction, no key outlasts more than one pass.
-const HASTE_DIVISOR: usize = 16;
+/// The heads of evicted keys may take this fraction of the budget.
+const HEADS_DIVISOR: usize = 2;
 /// A hash sheds this much more than the cache is over its budget, and no more than that at once.
 const SHED_SLACK: usize = 1 << 20;
 const MAX_SHED_BYTES: usize = 32 << 20;
 
 impl Cache {
-    /// Evicts keys until the budget is met, sparing those that have been used lately.
+    /// Evicts keys until the budget is met, sparing those used since the hand last passed.
     pub fn trim(&mut self, steps: usize) {
-        let mut allowed = (steps * PASSES_PER_STEP).min(MOST_PASSES * self.keys.places());
-        while allowed > 0
-            && let Some(excess @ 1..) = self.bytes().checked_sub(self.budget)
-        {
-            allowed -= 1;
-            self.clock_hand += 1;
-            if self.clock_hand >= self.keys.places() {
-                self.clock_hand = 0;
+        for _ in 0..steps {
+            if !self.heads.shrink(self.budget / HEADS_DIVISOR) {
+                break;
             }
-            let id = KeyId(self.clock_hand as u32);
+        }
+        for _ in 0..steps.min(2 * self.keys.places()) {
+            if self.bytes() <= self.budget {
+                return;
+            }
+            self.clock_hand = (self.clock_hand + 1) % self.keys.places();
             let Some(key) = self.keys.get_mut(self.clock_hand) else { continue };
-            let passes = usize::from(key.idle_passes);
-            key.idle_passes = key.idle_passes.saturating_add(1);
-            let is_worth_more = excess <= self.budget / HASTE_DIVISOR
-                && key.space == Space::Data
-                && key.value != Value::Missing;
-            if is_worth_more && passes.max(1) * key.bytes() <= WORTH_BYTES {
-                continue;
-            }
-            allowed = allowed.saturating_sub(PASSES_PER_STEP - 1);
-            if passes == 0 || !self.may_evict(&self[id]) {
+            let spared = std::mem::take(&mut key.recently_used);
+            let id = KeyId(self.clock_hand as u32);
+            if !spared && self.may_evict(&self[id]) {
+                self.keep_head(id);
+                self.evict(id);
+            } else {
                 self.shed_fields(id, 0);
-                if passes > 0 {
+                if !spared {
                     self.shed_string(id);
                 }
-            } else if !(is_worth_more && self.keep_head(id)) {
-                self.evict(id);
             }
         }
-    }
-
-    /// Lets go of all but the head of a key that could be evicted. Returns whether it had more.
-    fn keep_head(&mut self, id: KeyId) -> bool {
-        let bytes = self[id].content_bytes();
-        if let Value::Hash { .. } = self[id].value {
-            coverage::reached("a hash stays in the cache without its fields");
-            let mut fields =
-                self.change(id, |key| std::mem::replace(&mut key.fields, Fields::Unknown));
-            self.discarded.extend(fields.discard());
-        }
-        self.shed_string(id);
-        self[id].content_bytes() < bytes
     }
 
     /// A request pins its keys while it waits for memory or for a lock, and an intent until it is
@@ -115,6 +93,58 @@ impl Cache {
         if key.value == Value::Missing {
             // mutant: watch_eviction
             self.latest_deletion = self.latest_deletion.max(key.version);
+        }
+    }
+
+    /// For a key that is about to be evicted. An empty head stands for a missing key.
+    fn keep_head(&mut self, id: KeyId) {
+        let (key, room) = (&self.keys[id.0 as usize], self.budget / HEADS_DIVISOR);
+        // mutant: only_loaded_heads_stay
+        if key.space == Space::Data && key.has(&Part::Head) {
+            self.encoded_head.clear();
+            if key.value != Value::Missing {
+                let head = (key.version, &*key.value.in_head(key.space), key.meta);
+                header::write(head, &mut self.encoded_head);
+            }
+            self.heads.keep((&key.name, NameHash::of(&key.name)), &self.encoded_head, room);
+        }
+    }
+
+    /// Gives a key that is coming into the cache the head with which it left, if that has been kept.
+    pub(super) fn take_head_back(&mut self, key: &mut Key, hash: NameHash) {
+        let decode =
+            |head: &[u8]| (!head.is_empty()).then(|| header::decode(head).expect("it is ours"));
+        let Some(head) = self.heads.take((&key.name, hash), decode) else { return };
+        coverage::reached("an evicted key's head is taken back");
+        let missing = (self.latest_deletion, Value::Missing, KeyMeta::default());
+        let (version, value, meta) = head.unwrap_or(missing);
+        key.set_head(version, value, meta);
+        self.loads_at_once += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::Blob;
+
+    use super::*;
+    use crate::Tuning;
+
+    #[test]
+    fn a_key_that_is_evicted_before_it_is_loaded_leaves_no_head() {
+        let mut cache = Cache { budget: 8000, ..Cache::tuned(&Tuning::default()) };
+        let names = || (0..100_u8).map(|it| Blob::new(&[it]));
+        for name in names() {
+            let id = cache.find(Space::Data, &name);
+            if name[0] % 2 == 0 {
+                cache.load_at_once(id, &Part::Head, &mut |_| Some(Vec::new())).unwrap();
+            }
+        }
+        cache.trim(SWEEP_STEPS);
+        assert!(cache.bytes() <= cache.budget);
+        for name in names() {
+            let id = cache.find(Space::Data, &name);
+            assert_eq!(cache[id].has(&Part::Head), name[0] % 2 == 0);
         }
     }
 }

@@ -21,6 +21,16 @@ impl NameHash {
         hasher.write(name);
         NameHash(hasher.finish() as u32)
     }
+
+    /// For choosing among a power of two of places.
+    pub fn number(self) -> usize {
+        self.0 as usize
+    }
+
+    /// The byte that says least about that place.
+    pub fn tag(self) -> u8 {
+        (self.0 >> 24) as u8
+    }
 }
 
 const VACANT: (NameHash, KeyId) = (NameHash(0), KeyId(u32::MAX));

@@ -93,11 +93,13 @@ impl<'a> Prefetch<'a> {
         // The loads for one key have nothing to overlap with.
         let keys @ [_, _, ..] = &mut self.0[..] else { return };
         for Wanted { cache, key, .. } in keys.iter_mut() {
-            if let Known::ByHash(hash) = *key
-                && let Some(id) = cache.data.find(hash, |_| true)
-            {
-                cache.keys.prefetch(id);
-                *key = Known::ById(id);
+            let Known::ByHash(hash) = *key else { continue };
+            match cache.data.find(hash, |_| true) {
+                Some(id) => {
+                    cache.keys.prefetch(id);
+                    *key = Known::ById(id);
+                }
+                None => cache.heads.prefetch(hash),
             }
         }
         for wanted in keys.iter() {

@@ -257,6 +257,42 @@ fn a_small_collection_is_one_row_and_one_that_grows_and_empties_leaves_none() {
     assert_eq!(settle().map(|it| it.len()), [0, 0, 0]);
 }
 
+#[test]
+fn the_scrub_finds_the_bounds_of_leaves_that_were_emptied_just_before_a_crash() {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Model::new());
+    let engine = open(dir.path());
+    store(&engine, &mut model, fill(1, 0..2000, Some(&[7; 50])), 1);
+    compact(&engine);
+    let bounds = sizes(&engine, Family::Bounds).len();
+    for (index, first) in (2..).zip((0..1500).step_by(50)) {
+        store(&engine, &mut model, fill(1, first..first + 50, None), index);
+        engine.spill(GROUP).unwrap();
+    }
+    compact(&engine);
+    compact(&engine);
+    drop(engine);
+
+    let engine = open(dir.path());
+    engine.set_written(GROUP, Some(0));
+    tidy(&engine);
+    assert_eq!(sizes(&engine, Family::Bounds).len(), bounds);
+    let scrub_period = std::time::Duration::from_millis(1);
+    let config = Config { scrub_period, ..Config::new(dir.path(), 256 << 20, 1) };
+    let notifier = Notifier::new(&config, Box::new(|_, _| {}));
+    let (stop, stopped) = crossbeam_channel::unbounded();
+    std::thread::scope(|scope| {
+        scope.spawn(|| crate::engine::scrub::run(&engine, &config, &notifier, &stopped));
+        while engine.scrubbed.passes.load(std::sync::atomic::Ordering::Relaxed) == 0 {
+            std::thread::sleep(scrub_period);
+        }
+        drop(stop);
+    });
+    tidy(&engine);
+    assert!(sizes(&engine, Family::Bounds).len() < bounds / 2);
+    let query = Query::Fields(Blob::new(&stem(1)));
+    assert!(engine.load(GROUP, &query).unwrap() == query.answer(&model));
+}
+
 /// The frontier stops within the second collection, which is then emptied in either way.
 #[test]
 fn a_collection_that_is_partly_loose_never_begins_a_whole_leaf() {

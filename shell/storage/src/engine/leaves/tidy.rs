@@ -11,12 +11,15 @@ use std::{
 };
 
 use crossbeam_channel::{Receiver, Sender, after, bounded, never, select};
-use rocksdb::WriteBatch;
+use rocksdb::{ReadOptions, WriteBatch};
 use tallyport_model::GroupId;
 
 use super::write::Leaves;
 use crate::{
-    engine::{Engine, keys},
+    engine::{
+        Engine,
+        keys::{self, Family},
+    },
     error::DiskError,
 };
 
@@ -126,6 +129,18 @@ pub(crate) fn run(engine: &Engine, stop: &Receiver<()>) -> Result<(), DiskError>
 }
 
 impl Engine {
+    /// Makes up for a report that a crash has lost, which would leave this bound for ever. Returns the size of its leaf.
+    pub(in crate::engine) fn report_if_empty(&self, bound: &[u8]) -> Result<usize, DiskError> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let leaf = self.db.get_pinned_cf_opt(self.family(Family::Leaves), bound, &options)?;
+        let size = leaf.map_or(0, |leaf| leaf.len());
+        if size == 0 {
+            self.untidy.add(bound);
+        }
+        Ok(size)
+    }
+
     /// Deals with the first of these leaves. A read that fails is left for a reader to report.
     pub(in crate::engine) fn tidy(
         &self,
