@@ -1,6 +1,6 @@
 # What a sync of the log costs
 
-**Conclusion.** A busy log now [spaces its syncs](sealed-chunks.md#the-log). How it writes was not changed. The log already writes zeros ahead and reuses its files, so a sync is one write and one flush, and seldom commits the file system's journal.
+**Conclusion.** A busy log now [spaces its syncs](sealed-chunks.md#the-log). It has since come to [write directly](direct-log.md) too, which this entry had rejected. The log already writes zeros ahead and reuses its files, so a sync is one write and one flush, and seldom commits the file system's journal.
 Durable direct writes took 11 to 21% less CPU for each sync, but the log then synced more often, and its thread took as much as before.
 
 ## The problem
