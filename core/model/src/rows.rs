@@ -7,13 +7,14 @@
 pub mod names;
 pub mod packed;
 mod share;
+mod sorted;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::share::Share;
+pub use self::{share::Share, sorted::SortedRows};
 use crate::{
     Blob,
     codec::{self, Malformed},

@@ -79,7 +79,7 @@ pub struct Args {
     /// How long a node may be silent before its replicas are rebuilt elsewhere
     #[arg(long, default_value = "5m", value_parser = values::duration)]
     dead_after: Duration,
-    /// The most that the node sends, and receives, each second to move or rebuild replicas. It falls to 64MiB while requests suffer
+    /// The most that the node sends, and receives, each second to move or rebuild replicas. It falls as far as 64MiB while requests suffer
     #[arg(long, default_value_t = ByteSize::gib(1), value_parser = values::rate)]
     copy_rate: ByteSize,
     /// About how long the node takes to check all of its data for damage, again and again. 0s turns that off

@@ -15,7 +15,7 @@ use tallyport_model::{
     disk::*,
     rows::{Change, Changes, Query},
 };
-use tallyport_storage::{Config, Disk, Export};
+use tallyport_storage::{Config, Disk};
 
 const TRADES_PER_MILLISECOND: u64 = 30;
 const TRADES_PER_ENTRY: u64 = 16;
@@ -112,7 +112,6 @@ fn main() {
     bench.read("a wallet", |player| Query::Row(Blob::new(&key(player, "wallet"))));
     let stem = |player| Blob::new(&[key(player, "inventory"), vec![0]].concat());
     bench.read("an inventory", |player| Query::Fields(stem(player)));
-    bench.copy(&dir.path().join("rows"));
 }
 
 impl Bench {
@@ -233,22 +232,6 @@ impl Bench {
         let time = |spent: &Spent| spent.values().map(|it| it[0]).sum::<u64>();
         let each = (time(&spent()) - time(&before)) as f64 / reads as f64 / 1000.0;
         println!("{label}: {each:.1} µs, and {}% went to a reader", 100 * handed_over / reads);
-    }
-
-    /// Reports what it takes to export a group's rows to a file, and to import them as another's.
-    fn copy(&mut self, path: &Path) {
-        self.submit(0, DiskOp::OpenSnapshot { snapshot: 0 });
-        self.wait(1);
-        let (start, from, path) = (settle(), Blob::default(), path.to_owned());
-        let export =
-            Export { snapshot: 0, from, until: None, resume: None, max_bytes: u64::MAX, path };
-        self.disk.export(GroupId(0), export.clone()).unwrap();
-        let (exported, bytes) = (spent(), fs::metadata(&export.path).unwrap().len());
-        self.disk.import(GroupId(self.groups() as u16), &[export.path], &self.applied()).unwrap();
-        let time = |spent: &Spent| spent.values().map(|it| it[0]).sum::<u64>();
-        let [out, back] = [time(&exported) - time(&start), time(&settle()) - time(&exported)];
-        let [size, out, back] = [bytes / 1_000_000, 1000 * bytes / out, 1000 * bytes / back];
-        println!("a file of {size} MB: a core exports {out} MB a second, and imports {back}");
     }
 
     fn look_for_new_id(&mut self, group: u64) {

@@ -45,7 +45,6 @@ pub mod quarantine;
 mod queue;
 mod read_probe;
 mod reader;
-mod row_files;
 mod salvage;
 pub mod set_aside;
 mod space;
@@ -79,7 +78,6 @@ pub use crate::{
     evidence::default_run_dir,
     fresh_marker::discard_if_unused,
     read_probe::ReadProbe,
-    row_files::Export,
     salvage::{Salvaged, salvage},
 };
 use crate::{

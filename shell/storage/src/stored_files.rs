@@ -8,7 +8,6 @@ use crate::{
         keys::{self, Family},
         leaves, sealed,
     },
-    row_files,
     watermarks::Watermarks,
 };
 
@@ -54,13 +53,6 @@ fn leaves_and_their_keys_match_their_golden_bytes() {
         ("has leaves", keys::HAS_LEAVES.into()),
     ];
     check_bytes("storage::engine::leaves", samples);
-}
-
-#[test]
-fn a_file_of_rows_matches_its_golden_bytes() {
-    let mut file = row_files::format::Writer::new(Vec::new(), &Some("name".into())).unwrap();
-    file.push(b"name", b"").and_then(|()| file.push(b"next", &[7; 130])).unwrap();
-    check_bytes("storage::row_files", [("a last file", file.finish(&None).unwrap())]);
 }
 
 /// A row that moved to another family would no longer be found.

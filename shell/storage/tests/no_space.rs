@@ -16,7 +16,7 @@ use libtest_mimic::{Arguments, Trial};
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
     disk::{Applied, DiskCompletion, DiskEvent, DiskOp, DiskRequest, Membership, Position},
-    rows::Row,
+    rows::{Row, SortedRows},
 };
 use tallyport_storage::{Config, Disk};
 
@@ -88,7 +88,9 @@ fn run_out_of_space(volume: &Path, free: u64, chunks: Vec<Vec<Row>>) {
     let (group, replica) = (GroupId(0), ReplicaId::new(NodeId(7), 1));
     let position = Position { term: 1, index: 1 };
     let applied = Applied { replica, position, membership: Membership::default() };
-    let work = (1..).zip(chunks).map(|(chunk, rows)| DiskOp::Ingest { chunk, rows });
+    let work = (1..)
+        .zip(chunks)
+        .map(|(chunk, rows)| DiskOp::Ingest { chunk, rows: SortedRows::from_iter(rows) });
     let work = work.chain([DiskOp::Install { applied }]);
     disk.submit(work.map(|work| DiskRequest::Replica { group, replica, work }));
     // The flush fails, and is tried again several times.

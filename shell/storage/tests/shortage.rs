@@ -74,10 +74,10 @@ fn a_read_that_finds_no_file_descriptor_costs_no_replica() {
         ]
     };
     let rows_read = |event: &DiskEvent| match event {
-        DiskEvent::Replica {
-            done: DiskCompletion::Loaded { rows, .. } | DiskCompletion::SnapshotRead { rows, .. },
-            ..
-        } => rows.len(),
+        DiskEvent::Replica { done: DiskCompletion::Loaded { rows, .. }, .. } => rows.len(),
+        DiskEvent::Replica { done: DiskCompletion::SnapshotRead { rows, .. }, .. } => {
+            rows.iter().count()
+        }
         DiskEvent::Damaged { detail, .. } => panic!("this was taken for damage: {detail}"),
         _ => 0,
     };

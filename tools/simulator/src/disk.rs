@@ -517,7 +517,7 @@ impl Disk {
                 return Some(DiskCompletion::SnapshotOpened { snapshot, applied });
             }
             DiskOp::Ingest { chunk, rows } => {
-                engine.write(Write::Ingest(rows));
+                engine.write(Write::Ingest(rows.to_vec()));
                 return Some(DiskCompletion::Ingested { chunk });
             }
             DiskOp::Install { applied } => {
@@ -552,7 +552,7 @@ impl Disk {
             }
             DiskOp::ReadSnapshot { snapshot, after, max_bytes } => {
                 let (rows, last) = self.views.get(&(group, snapshot))?.chunk(after, max_bytes);
-                DiskCompletion::SnapshotRead { snapshot, rows, last }
+                DiskCompletion::SnapshotRead { snapshot, rows: rows.into_iter().collect(), last }
             }
             other => unreachable!("{other:?} is not a read"),
         })

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::{Applied, Entry, ReplicaRecord};
 use crate::{
     Blob, GroupId, ReplicaId,
-    rows::{Query, Row},
+    rows::{Query, Row, SortedRows},
 };
 
 /// What a worker asks of the disk.
@@ -113,7 +113,7 @@ pub enum DiskOp {
         /// The caller's number for this chunk, which the completion repeats.
         chunk: u64,
         /// The next rows of a Raft snapshot.
-        rows: Vec<Row>,
+        rows: SortedRows,
     },
     /// Engine: records `applied` and flushes at once. Answered by [`DiskCompletion::Installed`].
     Install {
@@ -251,8 +251,8 @@ pub enum DiskCompletion {
     SnapshotRead {
         /// The caller's number for the engine snapshot.
         snapshot: u64,
-        /// The next rows, in order.
-        rows: Vec<Row>,
+        /// The next rows.
+        rows: SortedRows,
         /// Whether the snapshot has been read to its end.
         last: bool,
     },

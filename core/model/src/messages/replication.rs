@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, ReplicaId,
     disk::{Applied, Entry, Membership, Position},
-    rows::Row,
+    rows::SortedRows,
 };
 
 /// A rebuilt group's term is at least its generation times this. Generations only rise, and no group uses
@@ -154,15 +154,17 @@ pub enum Body {
         index: u64,
         /// The last row that the receiver has, or `None` at the start.
         after: Option<Blob>,
+        /// Whether the receiver awaits chunks already, and wants the one after all that it has asked for.
+        is_ahead: bool,
     },
     /// The answer to a `SnapshotFetch`.
     SnapshotChunk {
         /// The log index at which the snapshot was taken.
         index: u64,
-        /// The last row that the receiver has, or `None` at the start.
+        /// The row that these follow, or `None` at the start.
         after: Option<Blob>,
-        /// The next rows, in order.
-        rows: Vec<Row>,
+        /// The next rows.
+        rows: SortedRows,
         /// Whether these are the snapshot's last rows.
         last: bool,
     },

@@ -147,7 +147,7 @@ self.observe_raft();
                 self.on_snapshot_offer(from, term, *applied, log_start, bytes)
             }
             Body::SnapshotOutdated { commit } => self.on_snapshot_outdated(from, commit),
-            Body::SnapshotFetch { index, after } => self.on_snapshot_fetch(from, index, after),
+            Body::SnapshotFetch { index, after, is_ahead } => self.on_snapshot_fetch(from, index, after, is_ahead),
             Body::SnapshotChunk { index, after, rows, last } => {
                 if self.snapshot_receiver.expects(from, index, &after) {
                     self.snapshot_receiver.ingest(&mut self.ctx, rows, last);

@@ -6,7 +6,7 @@ use tallyport_model::{
     Blob, ReplicaId, coverage,
     disk::{Applied, Discard, DiskOp, Position},
     replication::{Body, Health},
-    rows::Row,
+    rows::SortedRows,
 };
 
 use super::Group;
@@ -106,18 +106,19 @@ impl Group {
         follower: ReplicaId,
         index: u64,
         after: Option<Blob>,
+        is_ahead: bool,
     ) {
         if let Some(peer) = peer_mut(&mut self.leadership, follower)
-            && peer.snapshot.on_fetch(&mut self.ctx, index, after)
+            && peer.snapshot.on_fetch(&mut self.ctx, index, after, is_ahead)
         {
             peer.progressed_at = self.ctx.age;
         }
     }
 
-    pub(super) fn on_snapshot_read(&mut self, view: u64, rows: Vec<Row>, last: bool) {
-        let Some(peer) = self.peer_with_view(view) else { return };
-        let follower = peer.id;
-        if let Some(chunk) = peer.snapshot.on_read(rows, last) {
+    pub(super) fn on_snapshot_read(&mut self, view: u64, rows: SortedRows, last: bool) {
+        let Some(follower) = self.peer_with_view(view).map(|peer| peer.id) else { return };
+        let peer = peer_mut(&mut self.leadership, follower).expect("it has been found");
+        if let Some(chunk) = peer.snapshot.on_read(&mut self.ctx, rows, last) {
             self.send(follower, chunk);
         }
     }
@@ -209,7 +210,7 @@ impl Group {
 
     pub(super) fn fetch_chunk_if_due(&mut self) {
         let has_space = self.disk_space.has_room_for_rows(&self.ctx, &self.ctx.membership);
-        if let Some((source, fetch)) = self.snapshot_receiver.poll(&self.ctx, has_space) {
+        while let Some((source, fetch)) = self.snapshot_receiver.poll(&self.ctx, has_space) {
             self.send(source, fetch);
         }
     }

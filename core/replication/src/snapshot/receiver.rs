@@ -1,18 +1,22 @@
 //! The follower's side of a snapshot: fetching chunks, and giving them to the engine in order.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
-    Blob, Instant, ReplicaId,
+    Blob, Instant, ReplicaId, coverage,
     disk::{Applied, DiskOp, Position},
     replication::Body,
-    rows::Row,
+    rows::SortedRows,
 };
 
 use crate::context::Context;
 
 /// Chunks that may wait for the engine before the next is fetched.
 const MAX_INGESTING: u64 = 2;
+/// The most chunks that are asked for before the first of them has come.
+pub(super) const MOST_IN_FLIGHT: usize = 6;
+/// One more is asked for whenever a chunk comes this soon, and one less otherwise. So a slow link has only one.
+const PROMPT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct SnapshotReceiver {
@@ -34,8 +38,9 @@ struct Download {
     chunks: u64,
     /// How many chunks the engine has taken.
     ingested: u64,
-    /// When the chunk that is awaited was last asked for.
-    requested_at: Option<Instant>,
+    /// When each chunk that is awaited was last asked for, and how many may be.
+    requested_at: VecDeque<Instant>,
+    window: usize,
     /// How long to wait for a chunk before asking again. It grows with the time that chunks take,
     /// so that a slow link is not filled with copies of one.
     retry_timeout: Duration,
@@ -85,52 +90,66 @@ impl SnapshotReceiver {
             after: None,
             chunks,
             ingested,
-            requested_at: None,
+            requested_at: VecDeque::new(),
+            window: 1,
             retry_timeout: Duration::ZERO,
             is_installing: false,
         }));
     }
 
-    /// The request for the next chunk, if there is room for it and it has not lately been asked for.
+    /// The request for one more chunk if there is room for it, or for the first again if that is late.
     pub fn poll(&mut self, ctx: &Context, has_space: bool) -> Option<(ReplicaId, Body)> {
         let download = self.download.as_mut()?;
         let least = ctx.min_election_timeout();
         // mutant: pull_backoff
         let timeout = download.retry_timeout.min(ctx.tuning.catch_up_timeout / 2).max(least);
         let has_room = download.chunks < download.ingested + MAX_INGESTING && has_space;
-        let is_due = download.requested_at.is_none_or(|at| ctx.age - at >= timeout);
-        if !has_room || !is_due || download.is_installing {
+        if !has_room || download.is_installing {
             return None;
         }
-        if download.requested_at.replace(ctx.age).is_some() {
-            download.retry_timeout = timeout * 2;
+        let waits_since = download.requested_at.front().map(|&at| at.max(download.progressed_at));
+        if waits_since.is_some_and(|since| ctx.age - since >= timeout) {
+            download.requested_at.clear();
+            (download.window, download.retry_timeout) = (1, timeout * 2);
         }
+        if download.requested_at.len() >= download.window {
+            return None;
+        }
+        let is_ahead = !download.requested_at.is_empty();
+        if is_ahead {
+            coverage::reached("replication: a chunk is asked for ahead");
+        }
+        download.requested_at.push_back(ctx.age);
         let index = download.applied.position.index;
-        Some((download.source, Body::SnapshotFetch { index, after: download.after.clone() }))
+        Some((
+            download.source,
+            Body::SnapshotFetch { index, after: download.after.clone(), is_ahead },
+        ))
     }
 
-    /// Whether this is the chunk that was asked for last.
+    /// Whether this is the next chunk, and has been asked for.
     pub fn expects(&self, source: ReplicaId, index: u64, after: &Option<Blob>) -> bool {
         self.download.as_ref().is_some_and(|download| {
-            download.requested_at.is_some()
+            !download.requested_at.is_empty()
                 && (source, index, after)
                     == (download.source, download.applied.position.index, &download.after)
         })
     }
 
-    /// Gives the engine the chunk that was [expected](Self::expects).
-    pub fn ingest(&mut self, ctx: &mut Context, rows: Vec<Row>, last: bool) {
+    /// Gives the engine the chunk that was [expected](Self::expects), unless it is malformed.
+    pub fn ingest(&mut self, ctx: &mut Context, rows: SortedRows, last: bool) {
         let download = self.download.as_mut().expect("the chunk was expected");
-        let took = ctx.age - download.requested_at.take().expect("the chunk was expected");
+        let Ok(after) = rows.last_after(download.after.as_ref()) else { return };
+        let took = ctx.age - download.requested_at.pop_front().expect("the chunk was expected");
+        let window = if took < PROMPT { download.window + 1 } else { download.window - 1 };
+        (download.after, download.window) = (after, window.clamp(1, MOST_IN_FLIGHT));
         download.retry_timeout = (download.retry_timeout * 3 / 4).max(took * 2);
-        if let Some(row) = rows.last() {
-            download.after = Some(row.name.clone());
-        }
         download.chunks += 1;
         download.progressed_at = ctx.age;
         download.is_installing = last;
         ctx.ask_disk(DiskOp::Ingest { chunk: download.chunks, rows });
         if last {
+            download.requested_at.clear();
             ctx.ask_disk(DiskOp::Install { applied: download.applied.clone() });
         }
     }

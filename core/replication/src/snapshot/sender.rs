@@ -4,9 +4,10 @@ use tallyport_model::{
     Blob, Instant,
     disk::{Applied, DiskOp},
     replication::Body,
-    rows::Row,
+    rows::SortedRows,
 };
 
+use super::receiver::MOST_IN_FLIGHT;
 use crate::context::Context;
 
 /// Sends at most one snapshot at a time to one follower.
@@ -28,6 +29,10 @@ struct View {
     is_begun: bool,
     /// The `after` of the chunk that is being read.
     reading: Option<Option<Blob>>,
+    /// That of the chunk to read next, unless that follows the one that is being read or the rows have ended.
+    next: Option<Option<Blob>>,
+    /// How many more chunks the follower has asked for.
+    owed: usize,
 }
 
 impl SnapshotSender {
@@ -61,6 +66,8 @@ impl SnapshotSender {
             opened_at: ctx.age,
             is_begun: false,
             reading: None,
+            next: None,
+            owed: 0,
         }));
         ctx.ask_disk(DiskOp::OpenSnapshot { snapshot: id });
     }
@@ -88,22 +95,45 @@ impl SnapshotSender {
     }
 
     /// Reads the chunk that the follower asks for. Returns whether it asks about the open view.
-    pub fn on_fetch(&mut self, ctx: &mut Context, index: u64, after: Option<Blob>) -> bool {
+    pub fn on_fetch(
+        &mut self,
+        ctx: &mut Context,
+        index: u64,
+        after: Option<Blob>,
+        is_ahead: bool,
+    ) -> bool {
         let Some(view) = self.view.as_mut().filter(|view| view.index == index) else {
             return false;
         };
         view.is_begun = true;
-        if view.applied.is_some() && view.reading.is_none() {
-            view.reading = Some(after.clone());
-            let max_bytes = ctx.tuning.message_bytes;
-            ctx.ask_disk(DiskOp::ReadSnapshot { snapshot: view.id, after, max_bytes });
-        }
+        (view.next, view.owed) = match is_ahead {
+            true => (view.next.take(), MOST_IN_FLIGHT.min(view.owed + 1)),
+            false if view.reading.as_ref() == Some(&after) => (None, 0),
+            false => (Some(after), 1),
+        };
+        view.read_if_owed(ctx);
         true
     }
 
     /// The chunk to send, now that the disk has read its rows.
-    pub fn on_read(&mut self, rows: Vec<Row>, last: bool) -> Option<Body> {
+    pub fn on_read(&mut self, ctx: &mut Context, rows: SortedRows, last: bool) -> Option<Body> {
         let view = self.view.as_mut()?;
-        Some(Body::SnapshotChunk { index: view.index, after: view.reading.take()?, rows, last })
+        let after = view.reading.take()?;
+        if view.next.is_none() && !last {
+            view.next = Some(rows.iter().last().map(|(name, _)| name.into()));
+        }
+        view.read_if_owed(ctx);
+        Some(Body::SnapshotChunk { index: view.index, after, rows, last })
+    }
+}
+
+impl View {
+    fn read_if_owed(&mut self, ctx: &mut Context) {
+        let may_read = self.owed > 0 && self.applied.is_some() && self.reading.is_none();
+        if let Some(after) = self.next.take_if(|_| may_read) {
+            (self.reading, self.owed) = (Some(after.clone()), self.owed - 1);
+            let max_bytes = ctx.tuning.message_bytes;
+            ctx.ask_disk(DiskOp::ReadSnapshot { snapshot: self.id, after, max_bytes });
+        }
     }
 }

@@ -164,8 +164,13 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
             let applied = Box::new(Applied { replica: replica(0), position: at, membership });
             Body::SnapshotOffer { applied, log_start: other, bytes: yes.then_some(0) }
         }
-        11 => Body::SnapshotFetch { index: at.index, after: None },
-        12 => Body::SnapshotChunk { index: at.index, after: None, rows: Vec::new(), last: yes },
+        11 => Body::SnapshotFetch { index: at.index, after: None, is_ahead: yes },
+        12 => Body::SnapshotChunk {
+            index: at.index,
+            after: None,
+            rows: Default::default(),
+            last: yes,
+        },
         13 => Body::SnapshotOutdated { commit: at },
         _ => {
             let state = RecoveryState {

@@ -142,7 +142,7 @@ impl Disk {
                 self.engine = Engine { rows: Rows::new(), applied: Some(applied) }
             }
             DiskOp::Ingest { chunk, rows } => {
-                self.engine.rows.extend(rows.into_iter().map(|row| (row.name, row.value)));
+                self.engine.rows.extend(rows.to_vec().into_iter().map(|row| (row.name, row.value)));
                 return Some(DiskCompletion::Ingested { chunk });
             }
             DiskOp::Install { applied } => {

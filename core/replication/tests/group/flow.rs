@@ -88,6 +88,28 @@ fn a_snapshot_whose_chunks_take_seconds_asks_for_few_of_them_twice() {
 }
 
 #[test]
+fn a_snapshot_has_several_chunks_in_flight_and_goes_on_when_those_are_lost() {
+    for loses_some in [false, true] {
+        let mut harness = Harness::new();
+        harness.kill(2);
+        harness.write(800);
+        harness.run(500);
+        harness.trim(0);
+        harness.run(100);
+        harness.chunk_delay_ms = 40;
+        harness.restart(2);
+        harness.within(5000, |harness| harness.chunks_sent >= 30);
+        let is_chunk = |it: &&Message| matches!(it.body, Body::SnapshotChunk { .. });
+        harness.within(200, |harness| harness.messages_on_the_way().filter(is_chunk).count() == 6);
+        if loses_some {
+            harness.lose_messages();
+        }
+        harness.within(5000, |harness| harness.is_settled());
+        assert_eq!(harness.chunks_sent, if loses_some { 106 } else { 100 });
+    }
+}
+
+#[test]
 fn a_constrained_leader_reads_back_the_small_entries_that_it_has_yet_to_apply() {
     let mut harness = Harness::new();
     let (leader, tuning) = (harness.leader().unwrap(), harness.tuning.clone());

@@ -3,12 +3,15 @@
 //! A copy moves one chunk for each request, so delaying the requests that a node makes bounds what
 //! it receives, and delaying its answers bounds what it sends.
 //!
-//! Copies run that fast only while requests do not suffer. Whenever a worker that has requests is short of
-//! CPU, or finds the log slow or packets lost, the rate falls to a gentle one, and then doubles its way back.
+//! Copies run that fast only while requests do not suffer. Whenever a worker that has requests is short of CPU, or finds
+//! the log slow or packets lost, the rate falls by a quarter, and again for as long as that lasts. It then doubles its way back.
 
 use std::{
     collections::BTreeMap,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -18,10 +21,14 @@ use tallyport_model::{Instant, frame::Frame, health::NodeMetrics, transport::Han
 const MAX_DELAY: Duration = Duration::from_secs(2);
 /// The bytes a second that copies get however busy the node is, since a repair cannot wait for ever.
 const GENTLE_RATE: u64 = 64 << 20;
-/// The rate doubles after this long without strain. Each worker reports a few times in that time.
+/// The rate doubles in this time without strain. Each worker reports a few times in that time.
 const DOUBLING_TIME: Duration = Duration::from_millis(500);
-/// A wait this long, for the log or for the worker, is a strain.
-const LONG_WAIT: Duration = Duration::from_millis(5);
+/// It falls at most this often, however many workers report one strain.
+const FALL_INTERVAL: Duration = Duration::from_millis(100);
+/// A trade waits for two syncs and several turns, and has 25 ms. So a wait this long for either is a strain.
+const LONG_WAIT: Duration = Duration::from_millis(8);
+/// So is this share of packets sent again, in millionths. A fast copy loses a few on any network.
+const LOSSY: u32 = 2000;
 /// A follower has requests if it logs this many bytes a second.
 const ACTIVE_LOG_RATE: u32 = 4096;
 
@@ -33,31 +40,37 @@ pub struct CopyBudget {
     /// Until when each direction is taken, in nanoseconds.
     receiving: AtomicU64,
     sending: AtomicU64,
-    /// When requests last suffered, in nanoseconds.
-    strained_at: AtomicU64,
+    /// When the rate last fell, and to what.
+    fall: Mutex<(Instant, u64)>,
 }
 
 impl CopyBudget {
     pub fn new(bytes_per_second: u64, chunk_bytes: usize) -> CopyBudget {
-        let (receiving, sending, strained_at) = Default::default();
-        CopyBudget { bytes_per_second, chunk_bytes, receiving, sending, strained_at }
+        let ((receiving, sending), fall) =
+            (Default::default(), (Instant(0), bytes_per_second).into());
+        CopyBudget { bytes_per_second, chunk_bytes, receiving, sending, fall }
     }
 
     /// Takes what a worker has measured of itself.
     pub fn note_metrics(&self, metrics: NodeMetrics, now: Instant) {
         let waits = [metrics.paused, metrics.working].into_iter().chain(metrics.sync);
         let is_strained = metrics.saturated
-            || metrics.retransmitted.is_some_and(|share| share > 0)
+            || metrics.retransmitted.is_some_and(|share| share >= LOSSY)
             || waits.max().is_some_and(|wait| wait.get() >= LONG_WAIT);
         if is_strained && (metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE) {
-            self.strained_at.fetch_max(now.0, Relaxed);
+            let (rate, mut fall) =
+                (self.rate(now), self.fall.lock().expect("a panic stops the node"));
+            if now - fall.0 >= FALL_INTERVAL {
+                *fall = (now, GENTLE_RATE.max(rate / 4 * 3));
+            }
         }
     }
 
     fn rate(&self, now: Instant) -> u64 {
-        let calm = now - Instant(self.strained_at.load(Relaxed));
-        let doublings = (calm.as_millis() / DOUBLING_TIME.as_millis()).min(16);
-        (GENTLE_RATE << doublings).min(self.bytes_per_second)
+        let (at, rate) = *self.fall.lock().expect("a panic stops the node");
+        // It stays where it is until the workers have had time to report again.
+        let doublings = ((now - at).div_duration_f64(DOUBLING_TIME) - 0.5).clamp(0.0, 16.0);
+        ((rate as f64 * doublings.exp2()) as u64).min(self.bytes_per_second)
     }
 
     /// Reserves bandwidth for `frame`. Returns when it may leave, or `None` if it must be dropped.
@@ -112,8 +125,19 @@ mod tests {
         budget.note_metrics(slow_log, now);
         budget.note_metrics(NodeMetrics { serving: true, ..NodeMetrics::default() }, now);
         assert_eq!(budget.rate(now), 1 << 30);
-        budget.note_metrics(NodeMetrics { serving: true, ..slow_log }, now);
-        let rates = [0, 1, 2, 4, 100].map(|steps| budget.rate(now + DOUBLING_TIME * steps) >> 20);
+        let strain = |steps| {
+            let now = now + FALL_INTERVAL * steps;
+            (0..3).for_each(|_worker| {
+                budget.note_metrics(NodeMetrics { serving: true, ..slow_log }, now)
+            });
+            budget.rate(now) >> 20
+        };
+        assert_eq!(
+            Vec::from_iter((0..11).map(strain)),
+            [768, 576, 432, 324, 243, 182, 136, 102, 76, 64, 64]
+        );
+        let calm = now + FALL_INTERVAL * 10 + DOUBLING_TIME / 2;
+        let rates = [0, 1, 2, 4, 100].map(|steps| budget.rate(calm + DOUBLING_TIME * steps) >> 20);
         assert_eq!(rates, [64, 128, 256, 1024, 1024]);
     }
 }

@@ -337,7 +337,7 @@ fn all_of_a_nodes_copies_share_one_rate_and_nothing_else_waits() {
     let (budget, mut workers) =
         (CopyBudget::new(1000, 100), [CopyThrottle::default(), CopyThrottle::default()]);
     let (from, to) = (ReplicaId::new(NodeId(1), 0), ReplicaId::new(NodeId(2), 0));
-    let body = Body::SnapshotFetch { index: 1, after: None };
+    let body = Body::SnapshotFetch { index: 1, after: None, is_ahead: false };
     let pull = replication::Message::new(from, to, 1, Health::Empty, body);
     let pull = Envelope { message: Message::Replication(pull), ..end.envelope(2, 0) }.to_frame();
     let at_once = (0..100).filter_map(|nth| workers[nth % 2].admit(pull.clone(), &budget, end.now));

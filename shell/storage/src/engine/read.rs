@@ -13,6 +13,7 @@ use rocksdb::{PerfContext, PerfMetric, ReadOptions, ReadTier, Snapshot};
 use tallyport_model::{
     Blob, GroupId, codec,
     disk::Applied,
+    rows::SortedRows,
     rows::{Query, Range, Row, Share, names::Prefix, packed},
 };
 
@@ -203,7 +204,7 @@ impl Engine {
         match query {
             // This one spans the families, which must be read at one moment.
             Query::Prefix(prefix) if prefix.is_empty() => {
-                Ok(self.read_view(&self.view(group)?, group, None, usize::MAX)?.0)
+                Ok(self.read_view(&self.view(group)?, group, None, usize::MAX)?.0.to_vec())
             }
             Query::Fields(stem) if let Some(rows) = self.whole_leaf(group, stem, false)? => {
                 Ok(rows)
@@ -301,16 +302,18 @@ impl Engine {
         group: GroupId,
         after: Option<&[u8]>,
         max_bytes: usize,
-    ) -> Result<(Vec<Row>, bool), DiskError> {
+    ) -> Result<(SortedRows, bool), DiskError> {
         let start = after.map(|after| [after, &[0]].concat()).unwrap_or_default();
-        let mut row_buffer = RowBuffer::new(max_bytes.max(1));
-        let is_last =
-            self.visit_view(view, group, &start, |name, value| row_buffer.take(name, value))?;
-        Ok((row_buffer.rows, is_last))
+        let mut bytes = Vec::with_capacity(max_bytes.min(1 << 20) + 4096);
+        let is_last = self.visit_view(view, group, &start, |name, value| {
+            let has_room = bytes.len() < max_bytes.max(1);
+            has_room.then(|| SortedRows::append(name, value, &mut bytes)).is_some()
+        })?;
+        Ok((SortedRows::new(bytes), is_last))
     }
 
     /// Shows `visit` each row from `start` on, for as long as it says to go on. Returns whether it always did.
-    pub fn visit_view(
+    fn visit_view(
         &self,
         view: &Snapshot,
         group: GroupId,

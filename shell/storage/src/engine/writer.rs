@@ -1,6 +1,6 @@
 //! An engine's writer is the only thread that changes its groups' rows, so it orders their writes and snapshots.
 
-use std::{io, sync::Arc, thread};
+use std::{sync::Arc, thread};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, unbounded};
@@ -8,26 +8,23 @@ use rocksdb::Snapshot;
 use tallyport_model::{
     Blob, GroupId, HashMap, HashSet, activity,
     disk::{Applied, DiskCompletion, DiskEvent},
-    rows::{Query, Row},
+    rows::{Query, SortedRows},
 };
 
-use crate::{
-    Export, Requester, Shared, error::DiskError, maintenance::MaintenanceTask, row_files, send,
-};
+use crate::{Requester, Shared, error::DiskError, maintenance::MaintenanceTask, send};
 
 /// Answers are held back for at most this many jobs, to share a worker's wake-up.
 const JOBS_PER_BATCH: usize = 16;
 
-/// The engine's share of [`DiskOp`](tallyport_model::disk::DiskOp), and exports.
+/// The engine's share of [`DiskOp`](tallyport_model::disk::DiskOp).
 pub(crate) enum Job {
     Checkpoint { bodies: Vec<Bytes>, applied: Applied },
     OpenSnapshot { snapshot: u64 },
     ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
     LoadSnapshot { snapshot: u64, load: u64, query: Query },
     CloseSnapshot { snapshot: u64 },
-    Export { export: Box<Export>, answer: Sender<io::Result<Option<Blob>>> },
     Wipe { applied: Applied },
-    Ingest { chunk: u64, rows: Vec<Row> },
+    Ingest { chunk: u64, rows: SortedRows },
     Install { applied: Applied },
     Drop,
 }
@@ -42,7 +39,6 @@ struct Chunk<'a> {
 enum Wanted {
     Rows { snapshot: u64, after: Option<Blob>, max_bytes: usize },
     Load { load: u64, query: Query },
-    File { export: Box<Export>, answer: Sender<io::Result<Option<Blob>>> },
 }
 
 struct Writer<'a> {
@@ -92,18 +88,6 @@ fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
             Wanted::Load { load, query } => engine
                 .load_view(&view, group, &query)
                 .map(|rows| DiskCompletion::Loaded { load, rows }),
-            Wanted::File { export, answer } => {
-                match row_files::write(engine, &view, group, &export) {
-                    Ok(result) => {
-                        send(&answer, result);
-                        continue;
-                    }
-                    Err(error) => {
-                        send(&answer, Err(io::Error::other(error.clone())));
-                        Err(error)
-                    }
-                }
-            }
         };
         shared.answer_read(requester, done);
     }
@@ -139,13 +123,10 @@ impl Writer<'_> {
             Job::LoadSnapshot { snapshot, load, query } => {
                 self.read_view(requester, snapshot, Wanted::Load { load, query });
             }
-            Job::Export { export, answer } => {
-                self.read_view(requester, export.snapshot, Wanted::File { export, answer });
-            }
             Job::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
             Job::Wipe { applied } => self.clear(group, Some(&applied))?,
             Job::Ingest { chunk, rows } => {
-                engine.put(group, &rows, None)?;
+                engine.put_sorted(group, rows.iter().map(|(name, it)| (name, Some(it))), None)?;
                 self.events.push(requester.answer(DiskCompletion::Ingested { chunk }));
             }
             Job::Install { applied } => {

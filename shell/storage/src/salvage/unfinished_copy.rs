@@ -82,6 +82,7 @@ pub(super) fn list_rows(group: GroupId, engine: &Engine, listing: &mut Listing) 
                 return listing.add_text(heading, "");
             }
         };
+        let rows = rows.to_vec();
         let Some(last) = rows.last() else { return Ok(()) };
         after = Some(last.name.clone());
         let mut changes = Changes::default();

@@ -367,12 +367,12 @@ fn a_snapshot_is_frozen_and_replaces_everything_where_it_is_installed() {
     target.tell(MAP, DiskOp::Wipe { applied: applied(0) });
     let mut after = None;
     loop {
-        let read = DiskOp::ReadSnapshot { snapshot: 1, after, max_bytes: 4000 };
+        let read = DiskOp::ReadSnapshot { snapshot: 1, after: after.clone(), max_bytes: 4000 };
         let DiskCompletion::SnapshotRead { rows, last, .. } = source.ask(MAP, read) else {
             panic!()
         };
-        assert!(rows.iter().map(|row| row.value.len()).sum::<usize>() < 6000);
-        after = rows.last().map(|row| row.name.clone());
+        assert!(rows.iter().map(|(_, value)| value.len()).sum::<usize>() < 6000);
+        after = rows.last_after(after.as_ref()).unwrap();
         target.ask(MAP, DiskOp::Ingest { chunk: 0, rows });
         if last {
             break;

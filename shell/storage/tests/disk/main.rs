@@ -6,7 +6,6 @@ mod evidence;
 mod harness;
 mod log;
 mod reclaim;
-mod row_files;
 mod salvage;
 mod scrub;
 mod sealed;

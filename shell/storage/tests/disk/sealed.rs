@@ -140,7 +140,7 @@ fn copy_snapshot(harness: &mut Harness, from: u16, to: u16, max_bytes: usize) {
     while !is_done {
         let read = harness.ask(from, DiskOp::ReadSnapshot { snapshot: 1, after, max_bytes });
         let DiskCompletion::SnapshotRead { rows, last, .. } = read else { panic!("{read:?}") };
-        (after, is_done) = (rows.last().map(|row| row.name.clone()), last);
+        (after, is_done) = (rows.last_after(None).unwrap(), last);
         harness.ask(to, DiskOp::Ingest { chunk: 0, rows });
     }
     flush(harness, to);

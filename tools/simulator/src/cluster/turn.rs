@@ -177,7 +177,7 @@ impl Cluster {
                 if let DiskRequest::Replica { group, work: DiskOp::Ingest { rows, .. }, .. } =
                     &request
                     && self.setup.tuning.replication.message_bytes <= TINY_CHUNK_BYTES
-                    && let Some(row) = rows.last()
+                    && let Some(row) = rows.to_vec().last()
                     && self.furthest_rows.get(&(index, *group)) < Some(&row.name)
                 {
                     self.furthest_rows.insert((index, *group), row.name.clone());

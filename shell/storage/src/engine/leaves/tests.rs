@@ -190,6 +190,7 @@ fn follow_map(seed: u64, has_frontier: bool) {
         while !is_last {
             let after = copy.last().map(|row| &*row.name);
             let (rows, last) = engine.read_view(&view, GROUP, after, 20_000).unwrap();
+            let rows = rows.to_vec();
             engine.put(GroupId(256), &rows, None).unwrap();
             (_, is_last) = (copy.extend(rows), last);
         }
