@@ -70,6 +70,14 @@ impl Checked {
         &self.0[Self::HEADER..]
     }
 
+    /// Decodes what follows so many bytes of the body, and counts its bytes too.
+    pub fn take<T: DeserializeOwned>(&self, taken: &mut usize) -> Option<T> {
+        let mut rest = &self.body()[*taken..];
+        let value = codec::take(&mut rest).ok();
+        *taken = self.body().len() - rest.len();
+        value
+    }
+
     /// The size of the whole file.
     pub fn size(&self) -> usize {
         self.0.len()

@@ -107,9 +107,7 @@ impl<'a, T: DeserializeOwned, S: Site> Reader<'a, T, S> {
     fn take(&mut self) -> Result<Option<T>> {
         loop {
             if let Some((file, taken)) = self.file.as_mut().filter(|it| it.1 < it.0.body().len()) {
-                let mut rest = &file.body()[*taken..];
-                let item = codec::take(&mut rest).ok();
-                *taken = file.body().len() - rest.len();
+                let item = file.take(taken);
                 let damaged = || self.shelf.damaged(&self.layer.name(self.files_read - 1));
                 return item.with_context(damaged).map(Some);
             }

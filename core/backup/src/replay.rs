@@ -20,10 +20,10 @@ use crate::{
     bases::Base,
     changes::Extent,
     files::{Files, Shelf},
-    format::{BASES, Catalog, Pages, Series, ShardFiles, shard_series},
+    format::{BASES, Catalog, Series, ShardFiles, shard_series},
     layers::{self, Folder, Layer, Stack},
     merge::{Merge, Rows},
-    roll_forward::RollForward,
+    roll_forward::{PageStream, RollForward},
 };
 
 /// How many bases or segments are read at once.
@@ -144,17 +144,26 @@ impl Source {
         let sorted = sorter.finish().flat_map(|(name, net)| net.into_rows(name)).map(Ok);
         let layers = layers(|it| &it.keys).map(|(shelf, layer)| layers::rows(site, shelf, layer));
         let changes = Merge::new(layers.chain([Box::new(sorted) as Rows]))?;
-        let read_pages = move |name: String| {
-            let (pages, size): (Pages, _) = kept.read(&name)?;
-            site.note_progress(size).map(|()| pages)
-        };
-        let files = self.pages.names(&shard_series(self.shard.into())).into_iter().map(read_pages);
-        let pages = files.flat_map(|file| match file {
-            Ok(pages) => pages.into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
-        });
+        let names = self.pages.names(&shard_series(self.shard.into()));
+        let pages = names.into_iter().flat_map(move |name| pages_in(site, kept, name));
         let keys = RollForward::new(Box::new(pages), &self.copied_at, changes);
         Ok(Entries { shard: self.shard, keys, early_ids, outcomes })
+    }
+}
+
+/// Reads a file of [pages](crate::format::Pages), and decodes one at a time.
+fn pages_in<'a>(site: &impl Site, shelf: Shelf<'a>, name: String) -> PageStream<'a> {
+    let open = || {
+        let file = shelf.check(&name)?;
+        let mut taken = 0;
+        let count: usize = file.take(&mut taken).with_context(|| shelf.damaged(&name))?;
+        site.note_progress(file.size()).map(|()| (file, taken, count))
+    };
+    match open() {
+        Ok((file, mut taken, count)) => Box::new(
+            (0..count).map(move |_| file.take(&mut taken).with_context(|| shelf.damaged(&name))),
+        ),
+        Err(error) => Box::new([Err(error)].into_iter()),
     }
 }
 

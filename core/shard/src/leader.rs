@@ -453,6 +453,7 @@ impl Leader {
         self.cache.note_stored(batch);
         self.history.pages.note_stored(self.cache.stored());
         self.repeated_names.note_stored(self.cache.stored());
+        self.restoration.note_stored();
     }
 
     /// A majority has confirmed every round up to this one.

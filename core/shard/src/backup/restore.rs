@@ -84,6 +84,8 @@ pub struct Restoration {
     has_progressed: bool,
     /// The latest `Finish`, while it waits for the check.
     finish: Option<(Caller, ControlRequest)>,
+    /// One that waits for the engine to have the entries, and whether the engine has got on since it came.
+    early_finish: Option<(Caller, ControlRequest, bool)>,
 }
 
 /// What a restore needs of its leader, besides a [`Context`].
@@ -219,9 +221,10 @@ impl Restoration {
                 }
                 self.log_mark(Some((backup, State::Filling)), ctx.outbox)
             }
-            (RestorePhase::Finish { .. }, _)
+            (finish @ RestorePhase::Finish { .. }, _)
                 if self.filled_in > ctx.cache.stored() || !ctx.has_stored_inherited() =>
             {
+                self.early_finish = Some((caller, ControlRequest::Restore(backup, finish), false));
                 return;
             }
             (RestorePhase::Finish { keys, retention_cutoff }, Some(State::Checking(check)))
@@ -366,7 +369,18 @@ impl Restoration {
     /// When [`Restoration::tick`] is next needed.
     #[inline]
     pub fn deadline(&self) -> Option<Instant> {
-        self.replayer.deadline(self.notes.standby.as_ref()?)
+        let finish = self.early_finish.as_ref().filter(|it| it.2).map(|_| Instant(0));
+        finish.or_else(|| self.replayer.deadline(self.notes.standby.as_ref()?))
+    }
+
+    /// The engine has more of the log.
+    pub fn note_stored(&mut self) {
+        self.early_finish.iter_mut().for_each(|it| it.2 = true);
+    }
+
+    /// The `Finish` that is to be tried again, in place of a [tick](Restoration::tick).
+    pub fn take_early_finish(&mut self) -> Option<(Caller, ControlRequest)> {
+        self.early_finish.take_if(|it| it.2).map(|(caller, finish, _)| (caller, finish))
     }
 
     /// Applies some more of a standby's round.

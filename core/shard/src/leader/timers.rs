@@ -46,7 +46,9 @@ impl Leader {
         // A standby's keys expire when those of the cluster that it follows do.
         let is_busy = batch_is_full || self.restoration.is_under_way();
         self.expirer.poll_index(parked_jobs, is_busy, &self.pins, clock, context!(self));
-        if self.restoration.deadline().is_some_and(|due| due <= now) {
+        if let Some((caller, finish)) = self.restoration.take_early_finish() {
+            self.handle_control(caller, finish, clock);
+        } else if self.restoration.deadline().is_some_and(|due| due <= now) {
             let owned = self.owned_range();
             let target =
                 RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full, owned };

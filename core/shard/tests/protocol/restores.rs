@@ -278,3 +278,17 @@ fn a_long_check_tells_of_its_progress_and_outlasts_its_leaders() {
     assert_eq!(harness.run("RESTORE d 1 FINISH"), "[Done]");
     assert!(harness.shard('d').loaded_bytes < 1 << 20);
 }
+
+#[test]
+fn a_shard_opens_as_soon_as_its_engine_has_its_entries_and_need_not_be_told_again() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("RESTORE d 1 CLAIM"), "[Done]");
+    harness.shard('d').stalls.engine = true;
+    assert_eq!(harness.run("RESTORE d 1 FILL"), "[Done]");
+    let finish = harness.send("RESTORE d 1 FINISH");
+    harness.pass(50);
+    assert!(!harness.is_answered(finish));
+    harness.shard('d').stalls.engine = false;
+    harness.pass(50);
+    assert_eq!(harness.answer(finish), "[Done]");
+}
