@@ -17,7 +17,7 @@ use std::{time::Duration, vec::Drain};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
-    disk::{DiskCompletion, Evidence, Site},
+    disk::{DiskCompletion, Evidence, LogPressure, Site},
     replication::{Body, Health, Message},
     verify,
 };
@@ -126,7 +126,11 @@ impl Group {
             DiskCompletion::Stored { index } => self.on_stored(index),
             DiskCompletion::Flushed { index } => self.applier.on_flushed(index),
             DiskCompletion::Trim { through, pressure } => {
-                self.retention.request_trim(through, pressure)
+                self.retention.request_trim(through, pressure);
+                // A quiet group's next tick may be put off until its next heartbeat.
+                if pressure == LogPressure::Critical {
+                    self.trim();
+                }
             }
             DiskCompletion::SnapshotOpened { snapshot, applied } => {
                 self.on_snapshot_opened(snapshot, applied)
