@@ -1,6 +1,6 @@
 # A shard's rows as sorted files
 
-**Conclusion.** A disk can [export](../../shell/storage/src/row_files.rs) any range of an open snapshot as files of sorted rows, and import such files in place of a group's rows. The format is our own, and an import goes through RocksDB's write buffer. **Nothing in the product calls either yet.** The copy of a replica still sends rows.
+**Conclusion.** These files were never called, and are gone. Backups [keep their own pages and layers](sorted-layers.md), which a restore can roll forward to any moment, and a replica's copy [sends frames of sorted rows](copies-in-flight.md) that need no file. The commit "Copy a replica in frames of sorted rows, with several in flight" removed the code that is described below.
 
 ## The problem
 
