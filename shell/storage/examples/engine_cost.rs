@@ -6,7 +6,7 @@
 //! `groups=N` and `memory=MIB` set the size. `whole` logs each inventory as one row, and `leader` reads every group
 //! in place of a third. The memory is the node's, and the engine is flushed as its log would ask.
 
-use std::{collections::BTreeMap, env, fs, path::Path, sync::mpsc, thread, time::Duration};
+use std::{collections::BTreeMap, env, fs, sync::mpsc, thread, time::Duration};
 
 use bytes::Bytes;
 use fastrand::Rng;
