@@ -388,6 +388,19 @@ impl Parts {
         is_whole
     }
 
+    /// Appends what participants have said beyond the outputs of their steps, which is for the anchor.
+    #[inline]
+    pub fn append_further_outputs(&self, all: &mut Outputs) {
+        if self.outputs.is_empty() {
+            return;
+        }
+        for part in self.iter().filter(|part| part.output_count > part.summary.answered) {
+            let bytes = &self.outputs.as_bytes()[part.outputs.range()];
+            let given = OutputsRef::from_parts(bytes, part.output_count as usize);
+            all.append(given.split_at(part.summary.answered as usize).1);
+        }
+    }
+
     #[inline]
     fn part_of_each_output(&self) -> impl Iterator<Item = usize> {
         (0..self.answered()).map(|nth| self.order.get(nth).map_or(0, |&index| index.into()))

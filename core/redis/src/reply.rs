@@ -405,9 +405,10 @@ fn value(output: OutputRef, replies: &mut Replies) {
             replies.entries(pairs);
         }
         OutputRef::Reply(reply) => replies.transcribe(reply),
-        OutputRef::Delegated(_) | OutputRef::Gap | OutputRef::Steps(_) => {
-            replies.error("ERR a shard gave an unfinished value")
-        }
+        OutputRef::Delegated(_)
+        | OutputRef::Gap
+        | OutputRef::Steps(_)
+        | OutputRef::Overwrite(_) => replies.error("ERR a shard gave an unfinished value"),
     }
 }
 

@@ -100,6 +100,11 @@ impl LockRequest {
         self.mode == Mode::Exclusive && !self.can_be_delegated()
     }
 
+    /// Whether it asks for the delegation of a string that it sets, and not of a counter.
+    pub fn is_delegated_overwrite(&self) -> bool {
+        self.mode == Mode::Delegated && self.escrow.is_none()
+    }
+
     /// What it adds to its counter, if it asks for delegation.
     pub fn delegated_amount(&self) -> Option<i64> {
         self.escrow.filter(|_| self.mode == Mode::Delegated).map(|escrow| escrow.amount())
@@ -412,7 +417,8 @@ impl LockTable {
     #[inline]
     pub fn note_resolved(&mut self, requests: &[LockRequest]) {
         for request in requests {
-            if let Some(amount) = request.delegated_amount() {
+            if request.mode == Mode::Delegated {
+                let amount = request.delegated_amount().unwrap_or(0);
                 self.get_mut(&request.lock).expect("it is held").note_resolved(amount);
             }
         }

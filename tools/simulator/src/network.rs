@@ -151,6 +151,14 @@ impl Storm {
         storm
     }
 
+    /// Participants hear of commits out of order.
+    #[cfg(test)]
+    pub fn of_late_resolves(lateness: Duration) -> Storm {
+        let mut storm = Storm { lateness, ..Storm::default() };
+        storm.late[Kind::Resolve as usize] = 0.5;
+        storm
+    }
+
     /// No participant is told how an attempt has ended, unless it asks.
     pub fn of_lost_outcomes() -> Storm {
         Storm::of_lost(&[Kind::Resolve, Kind::Release])

@@ -7,6 +7,7 @@ mod dead_coordinators;
 mod expiries;
 mod fenced_nodes;
 mod full_disks;
+mod hot_strings;
 mod left_behind;
 mod links;
 mod loose_keys;

@@ -115,7 +115,7 @@ impl Workload {
                 &[0.0, 0.05, 0.3]
             }),
             style: commands::Style::draw(&mut rng, features),
-            overwrite_share: rng.pick(&[0.0, 0.03, 0.3]),
+            overwrite_share: rng.pick(&[0.0, 0.03, 0.3, 0.9]),
             read_back_share: rng.pick(&[0.05, 0.5, 1.0]),
             large_share: if is_large { rng.pick(&[0.2, 0.6]) } else { 0.0 },
             longest_value: rng.pick(&large::LONGEST_VALUES),

@@ -320,7 +320,7 @@ pub struct Commit {
     pub receipt: Option<Box<Receipt>>,
     /// Only for that participant too, and only if there are others.
     pub relay: Option<Box<Relay>>,
-    /// If any participant has lent a key to a script, what that has written to all such keys.
+    /// If participants have lent or delegated keys to the anchor, what it has worked out for all of those.
     pub late: Option<Box<LateWrites>>,
 }
 

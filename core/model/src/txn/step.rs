@@ -252,6 +252,21 @@ pub enum Output {
     /// Flat steps, which no client sees. On the way to the anchor they rebuild a key that is
     /// [lent](ScriptOp::Lend), and from it they are [`LateWrites`].
     Steps(Blob),
+    /// Only on the way to the anchor, after the outputs of the steps: an encoded [`DelegatedWrite`].
+    Overwrite(Blob),
+}
+
+/// A string that an attempt sets unseen, while others with the same anchor hold it to do likewise.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelegatedWrite {
+    /// The delegation in which the attempt holds the string.
+    pub delegation: DelegationId,
+    /// The string's key.
+    pub key: Blob,
+    /// What it held when the attempt prepared, which it still holds unless a member has committed.
+    pub seen: Blob,
+    /// What the attempt sets it to.
+    pub value: Blob,
 }
 
 /// A counter's value as a step would see it if its attempt were the first of those to which the
@@ -268,7 +283,7 @@ pub struct DelegatedValue {
     pub amount: i64,
 }
 
-/// Names one stretch of time during which a counter is held only by attempts with one anchor.
+/// Names one stretch of time during which a counter or a string is held only by attempts with one anchor.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DelegationId {
     /// The participant's clock when it began. Every attempt in it commits above this.
@@ -282,7 +297,7 @@ impl Output {
     pub fn size(&self) -> usize {
         match self {
             Output::Nil | Output::Integer(_) | Output::Failed(_) => 0,
-            Output::Delegated(_) | Output::Gap => 0,
+            Output::Delegated(_) | Output::Gap | Output::Overwrite(_) => 0,
             Output::String(text) | Output::Reply(text) | Output::Steps(text) => text.len(),
             Output::Fields(pairs) => pairs.size(),
         }

@@ -85,6 +85,8 @@ struct Extras {
     /// For each key that the steps draw from, by its place, what they may draw.
     draws: BTreeMap<usize, Draws>,
     has_script_ops: bool,
+    /// For a committed intent, what each of its delegated writes replaces in the order of commits.
+    replaced: Vec<(KeyId, Blob)>,
     /// For each key, by its place, how the plan's commit stands to the others on it. All are last if it is empty.
     turns: Vec<Turn>,
 }
@@ -138,6 +140,7 @@ impl Plan {
                 order,
                 draws: plan.find_draws(),
                 has_script_ops,
+                replaced: Vec::new(),
                 turns: Vec::new(),
             }));
         }

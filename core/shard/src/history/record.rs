@@ -160,7 +160,7 @@ impl History {
             let key = &ctx.cache[id];
             let Some((field, change)) = only_change(key, edits, &mut record.allowance) else {
                 let overlay = edits.to_overlay(key);
-                self.record_key(&mut record, (id, edits.requests, &overlay), at, clock, ctx);
+                self.record_key(&mut record, (id, edits.requests, &overlay), None, at, clock, ctx);
                 continue;
             };
             self.shortcuts.take(key);
@@ -184,16 +184,29 @@ impl History {
         for overlay in overlays.iter_mut().filter(|overlay| overlay.notes > 0) {
             overlay.date_notes(Position::of(origin.attempt, stamp.at));
         }
+        let replaced = |id| plan.and_then(|plan| plan.replaced_value(id));
         if self.is_recorded(stamp.at) {
             let mut record = self.begin_record(ctx);
             for ((id, requests), overlay) in with_locks(keys, requests).zip(&*overlays) {
-                self.record_key(&mut record, (id, requests, overlay), stamp.at, clock, ctx);
+                // mutant: delegated_write_is_recorded_in_order
+                self.record_key(
+                    &mut record,
+                    (id, requests, overlay),
+                    replaced(id),
+                    stamp.at,
+                    clock,
+                    ctx,
+                );
             }
             self.finish_record(record, origin, stamp.at, clock, ctx);
         }
         let times = plan.filter(|plan| plan.has_script_ops()).map(Plan::times);
         for ((id, requests), overlay) in with_locks(keys, requests).zip(overlays) {
-            if overlay.written {
+            // mutant: older_overwrite_is_superseded
+            if replaced(id).is_some() && stamp.at < ctx.cache[id].version {
+                let value = overlay.string().expect("a delegated write sets a string");
+                ctx.cache.commit_superseded(id, value, stamp, ctx.outbox);
+            } else if overlay.written {
                 ctx.cache.commit(id, overlay, stamp, requests, ctx.outbox);
                 if let Some(&time) = times.as_ref().and_then(|times| times.get(&id)) {
                     ctx.cache.note_told(id, stamp.at, time);
@@ -281,11 +294,13 @@ impl History {
         }
     }
 
+    /// `replaced` is the string that the key holds in the order of commits, if it may hold another now.
     #[inline(never)]
     fn record_key(
         &mut self,
         Recording { allowance, count, keys, emptied }: &mut Recording,
         (id, requests, overlay): (KeyId, &[LockRequest], &Overlay),
+        replaced: Option<&Blob>,
         at: Timestamp,
         clock: &Clock,
         ctx: &mut Context,
@@ -293,7 +308,8 @@ impl History {
         if !overlay.written {
             return;
         }
-        let key = &ctx.cache[id];
+        let in_order = replaced.map(|value| Box::new(ctx.cache[id].with_string(value.clone())));
+        let key = in_order.as_deref().unwrap_or(&ctx.cache[id]);
         let is_counter = |field: Option<&Blob>| only_adds(requests, field);
         let mut changes = key_changes(key, overlay, at, is_counter, allowance);
         self.shortcuts.shorten(&mut changes, key, at);

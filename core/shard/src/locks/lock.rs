@@ -35,13 +35,13 @@ const LAST_OWNER: Owner = Owner { priority: LAST_ATTEMPT, attempt: LAST_ATTEMPT 
 /// so must all of the others. Those that will hold nothing sort first, and so are woken first.
 pub type WaiterClass = (bool, Mode);
 
-/// The attempts that hold a counter in [`Mode::Delegated`].
+/// The attempts that hold a counter or a string in [`Mode::Delegated`].
 #[derive(Debug, Clone, Copy)]
 pub struct Delegation {
     pub id: DelegationId,
     pub anchor: Slot,
-    /// The counter's value when the first of them was granted it.
-    pub base: i64,
+    /// The counter's value when the first of them was granted it, or none if they overwrite a string.
+    pub base: Option<i64>,
     /// What the members that have committed and been resolved here have added since.
     pub resolved: i64,
     /// How many members have left since the latest commit, counting the one that made it. It begins at one.
@@ -55,8 +55,8 @@ impl Delegation {
     }
 
     /// What the counter holds now, since only members can change it.
-    pub fn value(&self) -> i64 {
-        self.base.wrapping_add(self.resolved)
+    pub fn value(&self) -> Option<i64> {
+        Some(self.base?.wrapping_add(self.resolved))
     }
 }
 
@@ -316,6 +316,10 @@ impl Lock {
         if conflicts && self.delegation_open_to(waiter, request, tuning).is_none() {
             return LockResult::Waits;
         }
+        if request.is_delegated_overwrite() {
+            let is_full = self.holders.len() >= tuning.max_sharers;
+            return if is_full { LockResult::Crowded } else { LockResult::Granted };
+        }
         let escrow = request.escrow.as_ref().expect("only modes on a counter come this far");
         match counter().map(|value| escrow.judge(value, self.pool.pending())) {
             None => LockResult::Uncertain,
@@ -342,6 +346,8 @@ impl Lock {
                 && (attempt == priority
                     || attempt.start_ts <= delegation.id.began
                     || !delegation.has_just_aborted())
+                // mutant: delegation_of_one_kind
+                && request.is_delegated_overwrite() == delegation.base.is_none()
                 // mutant: delegation_one_anchor
                 && waiter.anchor == Some(delegation.anchor)
                 && waiter.arrived <= self.held_since + tuning.delegation_interval

@@ -13,7 +13,7 @@ pub enum Mode {
     Bound,
     /// A counter is added to, and perhaps must stay within bounds too.
     Add,
-    /// A counter is added to and its value returned, by attempts that all have the same anchor.
+    /// A counter is added to and its value returned, or a string is set, by attempts that all have the same anchor.
     /// See [`delegation`](crate::txn::delegation).
     Delegated,
     Exclusive,

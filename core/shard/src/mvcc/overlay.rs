@@ -260,7 +260,7 @@ impl Overlay {
                 self.fields.insert(FieldKey::new(*place, name.clone()), was.clone());
             }
             Undo::KeyMeta { was } => self.meta = *was,
-            Undo::Told { .. } | Undo::Nothing | Undo::Lost => {}
+            Undo::Told { .. } | Undo::Superseded { .. } | Undo::Nothing | Undo::Lost => {}
             Undo::Added { field, amount } => {
                 // A field that is not loaded is one that this reader did not ask for.
                 if let Ok(Some(sum)) = self.get(key, field.as_ref()) {

@@ -20,6 +20,8 @@ const MAX_DOUBTFUL_ENTRIES: usize = 256;
 /// What a walk finds.
 pub struct UndoRecord<'a> {
     pub at: Timestamp,
+    /// The key's version before it.
+    pub before: Timestamp,
     pub undo: Cow<'a, Undo>,
 }
 
@@ -65,6 +67,10 @@ pub enum Undo {
     Told {
         time: Timestamp,
         entries: usize,
+    },
+    /// Undoes nothing. The commit set the string to this, but a later one had already been applied.
+    Superseded {
+        value: Blob,
     },
     /// The commit changed nothing but the version.
     Nothing,
@@ -150,7 +156,11 @@ impl UndoLog {
             (highest, left) = (record.map_or(at, |it| it.before), left.saturating_sub(1));
             number =
                 record.filter(|it| it.distance > 0).map_or(0, |it| number - u64::from(it.distance));
-            Some(record.map(|it| UndoRecord { at: it.at, undo: self.undo_of(it) }))
+            Some(record.map(|it| UndoRecord {
+                at: it.at,
+                before: it.before,
+                undo: self.undo_of(it),
+            }))
         })
     }
 
@@ -187,6 +197,7 @@ impl Undo {
             Undo::String { was } | Undo::Field { was, .. } => {
                 was.as_ref().map_or(0, Blob::heap_bytes)
             }
+            Undo::Superseded { value } => value.heap_bytes(),
             _ => 0,
         };
         size_of::<Undo>() + held

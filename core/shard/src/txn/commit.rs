@@ -2,13 +2,13 @@
 //! [jobs](super::job).
 
 use tallyport_model::{
-    Address, Blob, Clock, Slot, coverage,
+    Address, Blob, Clock, Slot, codec, coverage,
     protocol::{Attempt, Refusal, ToCoordinator, WriteResult},
     records::{Decide, Decided, Prepared},
     request::{MAX_RECEIPT_BYTES, Outcome, Receipt},
     step::{
-        DelegationId, LateWrites, Lifetimes, MAX_WRITE_REPLY_BYTES, OutputRef, Outputs, OutputsRef,
-        Reason, StepError,
+        DelegatedWrite, DelegationId, LateWrites, Lifetimes, MAX_WRITE_REPLY_BYTES, OutputRef,
+        Outputs, OutputsRef, Reason, StepError,
     },
 };
 
@@ -33,6 +33,8 @@ pub struct Reply {
     bytes: usize,
     /// What it adds to each counter that is delegated to this anchor.
     delegated: Vec<(DelegationId, i64)>,
+    /// What it sets each string to that is delegated here.
+    overwrites: Vec<DelegatedWrite>,
     late: Option<Box<LateWrites>>,
 }
 
@@ -111,6 +113,10 @@ impl Leader {
                         OutputRef::Integer(value)
                     }
                 }
+                Some(OutputRef::Overwrite(write)) => {
+                    reply.overwrites.push(codec::decode(write).map_err(|_| Refusal::Wounded)?);
+                    continue;
+                }
                 Some(OutputRef::Steps(_)) | None => continue,
                 Some(output) => output,
             };
@@ -124,24 +130,33 @@ impl Leader {
         if !entry_size::has_room_for_record(reply.bytes, &self.txn_records, &self.cache) {
             return Err(Refusal::Busy);
         }
-        Ok(reply)
+        if reply.overwrites.is_empty() {
+            return Ok(reply);
+        }
+        let Some(replaced) = self.delegated_sums.replaced_by(&reply.overwrites) else {
+            coverage::reached("an anchor does not know what a delegated string holds");
+            return Err(Refusal::Wounded);
+        };
+        self.add_late_writes(reply, Some(Box::new(replaced)))
     }
 
-    /// Adds what a script has written to lent keys, which the record must keep.
+    /// Adds what the participants must be told of their keys, which the record must keep.
     #[inline]
     pub(super) fn add_late_writes(
         &self,
-        reply: Reply,
+        mut reply: Reply,
         late: Option<Box<LateWrites>>,
     ) -> Result<Reply, Refusal> {
-        let has_room = |it: &LateWrites| {
-            entry_size::has_room_for_record(it.size(), &self.txn_records, &self.cache)
-        };
-        if late.as_deref().is_none_or(has_room) {
-            Ok(Reply { late, ..reply })
-        } else {
-            Err(Refusal::Busy)
+        let Some(mut late) = late else { return Ok(reply) };
+        if let Some(earlier) = &reply.late {
+            *late = earlier.and(&late);
         }
+        let bytes = late.size().min(MAX_RECEIPT_BYTES);
+        if !entry_size::has_room_for_record(bytes, &self.txn_records, &self.cache) {
+            return Err(Refusal::Busy);
+        }
+        reply.late = Some(late);
+        Ok(reply)
     }
 
     /// Writes the anchor's own keys, the receipt if it belongs here, and the transaction record, in one batch.
@@ -151,7 +166,7 @@ impl Leader {
         to: Address,
         decide: &Decide,
         (writes, place): (Writes, Option<ReceiptPlace>),
-        Reply { mut outputs, bytes, delegated, late }: Reply,
+        Reply { mut outputs, bytes, delegated, overwrites, late }: Reply,
         clock: &mut Clock,
     ) {
         let (attempt, keys) = (decide.txn_meta.attempt, writes.keys);
@@ -180,7 +195,8 @@ impl Leader {
         }
         let mut kept = self.entry_size().keep_for_record(&outputs, bytes, &mut self.outbox);
         if let Some(late) = late {
-            coverage::reached("a script commits with keys that were lent to it");
+            coverage::reached("a commit has late writes for its participants");
+            self.delegated_sums.overwrite(overwrites, clock.now());
             (kept, outputs) = (late.before(kept.view()), late.before(outputs.view()));
         }
         let record = Record {

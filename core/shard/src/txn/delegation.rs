@@ -12,11 +12,15 @@
 //! logged, either. A participant's new leader treats each inherited member as an exclusive holder.
 //! An anchor's new leader does not know the sums, so it refuses the members of any delegation in
 //! which its predecessors could have committed one, and they try again.
+//!
+//! A string that is only [overwritten](overwrites) is delegated in the same way.
+
+pub mod overwrites;
 
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Clock, HashMap, Instant, Slot, Timestamp,
+    Blob, Clock, HashMap, Instant, Slot, Timestamp,
     consistency::Consistency,
     coverage, integer,
     step::{DelegatedValue, DelegationId, Output},
@@ -34,9 +38,11 @@ use crate::{
 /// On an anchor: what the committed members of each recent delegation have added.
 pub struct DelegatedSums {
     sums: HashMap<DelegationId, i64>,
+    /// For a delegated string, what the last of them has set.
+    strings: HashMap<DelegationId, Blob>,
     /// When each was first added to, oldest first.
     begun: VecDeque<(Instant, DelegationId)>,
-    /// A delegation that is not in `sums` and began below this may have had commits.
+    /// A delegation that is in neither table and began below this may have had commits.
     known_from: Timestamp,
 }
 
@@ -46,6 +52,7 @@ impl DelegatedSums {
     pub fn new(highest_commit: Timestamp) -> DelegatedSums {
         DelegatedSums {
             sums: HashMap::default(),
+            strings: HashMap::default(),
             begun: VecDeque::new(),
             known_from: highest_commit,
         }
@@ -77,19 +84,23 @@ impl DelegatedSums {
         let is_old = |(begun, _): &mut (Instant, _)| *begun + tuning.gc_delay <= now;
         while let Some((_, delegation)) = self.begun.pop_front_if(is_old) {
             self.sums.remove(&delegation);
+            self.strings.remove(&delegation);
             self.known_from = self.known_from.max(Timestamp(delegation.began.0.saturating_add(1)));
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sums.is_empty()
+        self.begun.is_empty()
     }
 
     /// Checks that each sum will be forgotten exactly once.
     pub fn verify(&self) -> Consistency {
-        let are_kept = self.begun.iter().all(|(_, it)| self.sums.contains_key(it));
+        let are_kept = self
+            .begun
+            .iter()
+            .all(|(_, it)| self.sums.contains_key(it) || self.strings.contains_key(it));
         verify!(
-            are_kept && self.begun.len() == self.sums.len(),
+            are_kept && self.begun.len() == self.sums.len() + self.strings.len(),
             "the delegated sums are mislisted"
         );
         Ok(())
@@ -121,8 +132,8 @@ pub fn join_delegations(
 ) {
     for DelegatedCounter { lock, mut amount, outputs: indexes } in delegated {
         let now = ctx.cache.counter(&lock).expect("only an integer is delegated");
-        let delegation = delegation_of(&lock, anchor, now, clock, ctx);
-        assert_eq!(now, delegation.value(), "only its members change a delegated counter");
+        let delegation = delegation_of(&lock, anchor, Some(now), clock, ctx);
+        assert_eq!(Some(now), delegation.value(), "only its members change a delegated counter");
         assert!(!indexes.is_empty(), "a member's amount travels with one of its outputs");
         // Some members may have been resolved already, and the anchor counts those too.
         // mutant: delegation_base
@@ -152,8 +163,10 @@ pub fn verify_delegations(intents: &Intents, locks: &LockTable, cache: &Cache) -
                 "{attempt:?} holds {lock:?} in {mode:?}, under {delegation:?}"
             );
             // A field of a large hash may have left the cache.
-            if let Some((delegation, value)) = delegation.zip(cache.counter(lock)) {
-                verify!(value == delegation.value(), "{lock:?} is {value} under {delegation:?}");
+            if let Some((sum, value)) =
+                delegation.and_then(|it| it.value()).zip(cache.counter(lock))
+            {
+                verify!(value == sum, "{lock:?} is {value} under {delegation:?}");
             }
         }
     }
@@ -163,7 +176,7 @@ pub fn verify_delegations(intents: &Intents, locks: &LockTable, cache: &Cache) -
 fn delegation_of(
     id: &LockId,
     anchor: Slot,
-    base: i64,
+    base: Option<i64>,
     clock: &Clock,
     ctx: &mut TxnContext,
 ) -> Delegation {

@@ -19,7 +19,7 @@ impl Workload {
                 steps.push(guard(&key, field.clone(), Test::AtLeast(0)));
             }
             steps.push(match self.rng.chance(self.overwrite_share) {
-                true => set(&key, field.clone(), 0.into()),
+                true => set(&key, field.clone(), (self.rng.below(100) as i64).into()),
                 false => add(&key, field.clone(), 1),
             });
             if self.features.delegation && self.rng.chance(self.read_back_share) {

@@ -129,6 +129,7 @@ impl Write {
         if self.parts.answered() > 0 {
             self.parts.merge_outputs(&mut outputs);
         }
+        self.parts.append_further_outputs(&mut outputs);
         let mut participants: SmallVec<[Slot; 8]> = SmallVec::new();
         self.participants().for_each(|part| participants.push(part.slot));
         let anchor = &self.parts[self.anchor];

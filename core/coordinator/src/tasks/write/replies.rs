@@ -99,10 +99,8 @@ impl Write {
         if self.committed_at.replace(at).is_none() {
             self.note_end(State::Committed(at), outputs, context, now);
         }
-        let (outputs, loans) = match &self.lending {
-            Some(lending) => (LateWrites::split_from(outputs).1, lending.loans),
-            None => (outputs, 0),
-        };
+        let outputs = LateWrites::split_from(outputs).1;
+        let loans = self.lending.as_ref().map_or(0, |lending| lending.loans);
         if outputs.len() + loans != self.parts.answered() {
             // The outputs were too large for the record, and so for this answer to a
             // repeated Decide. The first answer has them, and may only be slower.

@@ -32,6 +32,8 @@ impl Step {
 }
 
 /// The flat steps that a script has made on the keys of all of its lenders. None of them can fail.
+///
+/// For each [`DelegatedWrite`](super::DelegatedWrite) there is also a guard, which says what it replaces.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LateWrites(Blob);
 
@@ -39,6 +41,11 @@ impl LateWrites {
     /// A copy of these steps.
     pub fn new(steps: StepsRef) -> LateWrites {
         LateWrites(Blob::new(steps.as_bytes()))
+    }
+
+    /// These steps, and then those.
+    pub fn and(&self, later: &LateWrites) -> LateWrites {
+        LateWrites(Blob::new(&[&*self.0, &*later.0].concat()))
     }
 
     /// The steps, in the order in which the script made them.

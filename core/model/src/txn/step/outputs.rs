@@ -26,6 +26,7 @@ pub enum OutputRef<'a> {
     Reply(#[serde(serialize_with = "as_bytes")] &'a [u8]),
     Gap,
     Steps(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    Overwrite(#[serde(serialize_with = "as_bytes")] &'a [u8]),
 }
 
 pub(super) fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -41,6 +42,7 @@ const DELEGATED: u8 = 5;
 const REPLY: u8 = 6;
 const GAP: u8 = 7;
 const STEPS: u8 = 8;
+const OVERWRITE: u8 = 9;
 
 impl<'a> OutputRef<'a> {
     /// See [`Output::size`].
@@ -65,6 +67,7 @@ impl<'a> OutputRef<'a> {
             OutputRef::Reply(text) => Output::Reply(text.into()),
             OutputRef::Gap => Output::Gap,
             OutputRef::Steps(steps) => Output::Steps(steps.into()),
+            OutputRef::Overwrite(write) => Output::Overwrite(write.into()),
         }
     }
 
@@ -89,7 +92,8 @@ impl<'a> OutputRef<'a> {
             OutputRef::Failed(_)
             | OutputRef::Delegated(_)
             | OutputRef::Reply(_)
-            | OutputRef::Steps(_) => {
+            | OutputRef::Steps(_)
+            | OutputRef::Overwrite(_) => {
                 codec::encode_into(&self, out);
             }
         }
@@ -118,6 +122,7 @@ impl<'a> OutputRef<'a> {
             REPLY => OutputRef::Reply(take_text(bytes)?),
             GAP => OutputRef::Gap,
             STEPS => OutputRef::Steps(take_text(bytes)?),
+            OVERWRITE => OutputRef::Overwrite(take_text(bytes)?),
             _ => return None,
         })
     }
@@ -187,6 +192,7 @@ impl Output {
             Output::Reply(text) => OutputRef::Reply(text),
             Output::Gap => OutputRef::Gap,
             Output::Steps(steps) => OutputRef::Steps(steps),
+            Output::Overwrite(write) => OutputRef::Overwrite(write),
         }
     }
 }

@@ -7,8 +7,8 @@
 use tallyport_model::{
     Blob, Slot, coverage,
     step::{
-        Conditions, LateWrites, Lifetime, Op, Output, OutputRef, OutputsRef, ReadOp, Reason,
-        ScriptOp, Step, Steps, StepsRef, Use, WriteOp,
+        Conditions, LateWrites, Lifetime, Op, OpRef, Output, OutputRef, OutputsRef, ReadOp, Reason,
+        ScriptOp, Step, Steps, StepsRef, TestRef, Use, WriteOp,
     },
 };
 
@@ -16,6 +16,7 @@ use super::{Plan, Spent};
 use crate::{
     cost::Cost,
     eval::sample::Draws,
+    ids::KeyId,
     mvcc::{cache::Cache, fields::Fields, header::Value, key::Key, overlay::Overlay},
     row_keys::Space,
 };
@@ -139,6 +140,25 @@ impl Plan {
                 step.loan().is_some()
                     && (cache.is_huge(id) || !can_lend(&cache[id].name, &cache[id].value))
             })
+    }
+
+    /// For an intent that has committed: takes what the anchor says that its delegated writes replace.
+    pub fn note_replaced_values(&mut self, late: &LateWrites, cache: &Cache) {
+        let replaced = late.steps().iter().filter_map(|step| {
+            let OpRef::Guard { test: TestRef::Equal(value), .. } = step.op() else { return None };
+            let id = self.keys.iter().find(|&&id| *cache[id].name == *step.key())?;
+            Some((*id, Blob::new(value)))
+        });
+        let replaced = Vec::from_iter(replaced);
+        if !replaced.is_empty() {
+            self.extras.get_or_insert_default().replaced = replaced;
+        }
+    }
+
+    /// What its write of this key replaces, if others may have been applied out of order.
+    #[inline]
+    pub fn replaced_value(&self, key: KeyId) -> Option<&Blob> {
+        self.extras.as_ref()?.replaced.iter().find(|(id, _)| *id == key).map(|(_, value)| value)
     }
 
     /// For an intent that has committed: puts the script's writes in the place of the loans. Its keys stay

@@ -1,6 +1,6 @@
 //! Committing one key's changes, and all that the cache counts and remembers of that.
 
-use tallyport_model::Threshold;
+use tallyport_model::{Blob, Threshold};
 
 use super::{Cache, Commits, Stamp};
 use crate::{
@@ -36,6 +36,15 @@ impl Cache {
         }
         self.commit_by(id, stamp, outbox, |key, undo_log, outbox| {
             key.commit(overlay, stamp.at, |field| only_adds(requests, field), undo_log, outbox);
+            true
+        });
+    }
+
+    /// See [`Key::commit_superseded`].
+    #[cold]
+    pub fn commit_superseded(&mut self, id: KeyId, value: Blob, stamp: Stamp, outbox: &mut Outbox) {
+        self.commit_by(id, stamp, outbox, |key, undo_log, outbox| {
+            key.commit_superseded(value, stamp.at, undo_log, outbox);
             true
         });
     }

@@ -29,11 +29,17 @@ impl Key {
                 .into_iter()
                 .for_each(|amount| overlay.undo(self, &Undo::Added { field: None, amount }))
         };
+        // The version that is left when all is undone, and the latest write that was never applied.
+        let (mut version, mut superseded) = (self.version, None::<(Timestamp, Blob)>);
         for past in undo_log.walk((self.past, self.version), at) {
             // mutant: history_ends
             let past = past?;
             cost.charge(1, past.undo.bytes());
+            version = past.before;
             match *past.undo {
+                Undo::Superseded { ref value } if past.at <= at => {
+                    superseded = superseded.max(Some((past.at, value.clone())));
+                }
                 _ if past.at <= at => {}
                 Undo::Added { field: None, amount } => {
                     added = Some(added.unwrap_or(0).wrapping_add(amount))
@@ -45,7 +51,34 @@ impl Key {
             }
         }
         undo_adds(&mut overlay, added);
+        // mutant: snapshot_sees_superseded_write
+        if let Some((_, value)) = superseded.filter(|(written, _)| *written > version) {
+            coverage::reached("a snapshot sees a write that was superseded before it was applied");
+            overlay.value = Value::String(value);
+        }
         Some(overlay)
+    }
+
+    /// A stand-in for this key, which has its name and its version but holds this string.
+    #[cold]
+    pub fn with_string(&self, value: Blob) -> Key {
+        let (value, version, fields) = (Value::String(value), self.version, Fields::none());
+        Key { value, version, fields, ..Key::new(self.space, self.name.clone()) }
+    }
+
+    /// Takes a write of the string that is older than its version. The head is logged again, since a
+    /// recovery tells by an intent's rows whether it was applied.
+    #[cold]
+    pub fn commit_superseded(
+        &mut self,
+        value: Blob,
+        at: Timestamp,
+        undo_log: &mut Undoing,
+        outbox: &mut Outbox,
+    ) {
+        coverage::reached("a delegated write is applied after a later one");
+        self.remember(at, Undo::Superseded { value }, undo_log);
+        self.finish_commit(&self.value.clone(), outbox);
     }
 
     /// Whether a commit that may have had a later time than this check's has written a chosen row.
@@ -72,7 +105,9 @@ impl Key {
                 }
                 Undo::Field { place, name, .. } => is_chosen(&FieldKey::new(*place, name.clone())),
                 Undo::Added { field: Some(name), .. } => is_chosen(&FieldKey::of(name.clone())),
-                Undo::String { .. } | Undo::Added { field: None, .. } => true,
+                Undo::String { .. } | Undo::Superseded { .. } | Undo::Added { field: None, .. } => {
+                    true
+                }
                 Undo::KeyMeta { .. } | Undo::Nothing | Undo::Lost => false,
             }
         };

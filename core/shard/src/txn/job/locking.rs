@@ -12,7 +12,10 @@ use crate::{
     ids::KeyId,
     locks::{Lock, LockRequest, LockResult, LockTable, Mode, Owner},
     mvcc::cache::Cache,
-    txn::{context::TxnContext, delegation},
+    txn::{
+        context::TxnContext,
+        delegation::{self, overwrites},
+    },
 };
 
 /// A lock takes no more exclusive holders if this many wait and the oldest has used half of its time.
@@ -39,6 +42,7 @@ impl Job {
         self.plan.narrow_locks(&mut requests, ctx.cache, ctx.locks);
         if self.may_be_delegate() {
             delegation::prefer_delegation(&mut requests, ctx.locks, ctx.cache);
+            overwrites::prefer_delegation(&mut requests, &self.plan, now, ctx);
         }
         if !self.is_queued {
             self.requests = requests;

@@ -17,7 +17,12 @@ use crate::{
     keyspace::expiry,
     mvcc::cache::{ReceiptPlace, Stamp},
     outbox::Letter,
-    txn::{context::txn_context, delegation, intents::NewIntent, records::Record},
+    txn::{
+        context::txn_context,
+        delegation::{self, overwrites},
+        intents::NewIntent,
+        records::Record,
+    },
 };
 
 impl Leader {
@@ -38,6 +43,7 @@ impl Leader {
         let message = match task {
             Task::Prepare(Prepare { txn_meta, participant, far_id, tied }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
+                let strings = overwrites::delegated_strings(&plan, &requests);
                 let far_id = far_id.as_deref();
                 let new = NewIntent { coordinator: from, txn_meta, participant, far_id, tied };
                 self.intents.log_plan(new, (plan, requests), arrived, clock, txn_context!(self));
@@ -48,7 +54,10 @@ impl Leader {
                     clock,
                     txn_context!(self),
                 );
-                let outputs = Outputs::from(evaluation.outputs.into_reply());
+                let mut outputs = evaluation.outputs.into_reply();
+                let ctx = txn_context!(self);
+                outputs.extend(overwrites::join_delegations(txn_meta.anchor, strings, clock, ctx));
+                let outputs = Outputs::from(outputs);
                 let done = (outputs.view(), evaluation.edited_bytes);
                 return self.answer_prepare(from, attempt, done, lifetimes, clock);
             }

@@ -1,0 +1,111 @@
+//! Transactions that overwrite several hot strings, which are delegated to their anchor.
+
+use tallyport_model::{
+    Blob, GroupId,
+    request::{Answer, Outcome, Request},
+    step::{Conditions, Lifetime, Op, Step, Test, WriteOp},
+};
+
+use super::cluster;
+use crate::{
+    fault_kinds::Fault,
+    network::Storm,
+    rng::{millis, millis_of, seconds, wall_time},
+    run::Run,
+    steps::{add, answered, guard, set, step},
+};
+
+const CALLERS: usize = 24;
+
+struct Crowd {
+    run: Run,
+    keys: [Blob; 3],
+    serial: i64,
+    most_intents: u64,
+}
+
+impl Crowd {
+    fn new() -> Crowd {
+        let mut run = cluster(3);
+        run.pass(seconds(3)).unwrap();
+        run.configure_history(3600).unwrap();
+        let keys = [0, 1, 2].map(|shard| run.unused_key(GroupId(shard)));
+        Crowd { run, keys, serial: 0, most_intents: 0 }
+    }
+
+    /// Each caller sets all of the keys, unless `other` has steps for it. Readers come meanwhile.
+    /// Returns how many have committed.
+    fn surge(&mut self, other: impl Fn(usize, &Blob) -> Option<Vec<Step>>) -> usize {
+        let mut calls = Vec::new();
+        for caller in 0..CALLERS {
+            self.serial += 1;
+            let sets = |key| vec![set(key, None, self.serial.into())];
+            let steps =
+                self.keys.iter().flat_map(|key| other(caller, key).unwrap_or_else(|| sets(key)));
+            let write = Request::Write { steps: steps.collect(), idempotency_key: None };
+            calls.push(self.run.cluster.request(caller % 3, write));
+        }
+        for machine in (0..3).cycle().take(60) {
+            let gets = self.keys.iter().map(|key| answered(key, Op::Get { field: None }));
+            self.run.cluster.request(machine, Request::Read(gets.collect()));
+            self.run.pass(std::time::Duration::from_micros(500)).unwrap();
+            let intents =
+                self.run.cluster.leaders().into_values().map(|it| it.1.open_intents as u64);
+            self.most_intents = intents.fold(self.most_intents, u64::max);
+        }
+        let answers = calls.into_iter().map(|call| self.run.await_answer(call).unwrap());
+        answers.filter(|it| matches!(it, Some(Answer::Final(Outcome::Committed { .. })))).count()
+    }
+
+    fn conclude(mut self) {
+        self.run.recover().unwrap();
+        self.run.conclude().unwrap();
+    }
+}
+
+#[test]
+fn those_who_overwrite_the_same_hot_strings_hold_them_together_and_resolve_in_any_order() {
+    let mut crowd = Crowd::new();
+    crowd.run.cluster.network.storm = Some(Storm::of_late_resolves(millis(10)));
+    for _ in 0..20 {
+        assert_eq!(crowd.surge(|_, _| None), CALLERS);
+    }
+    assert!(crowd.most_intents > CALLERS as u64 / 2, "{}", crowd.most_intents);
+    crowd.conclude();
+}
+
+#[test]
+fn those_who_look_at_a_hot_string_or_give_it_a_lifetime_take_turns_with_those_who_overwrite_it() {
+    let mut crowd = Crowd::new();
+    crowd.run.cluster.network.storm = Some(Storm::of_late_resolves(millis(10)));
+    for _ in 0..30 {
+        let lifetime = Lifetime::Until(millis_of(wall_time(crowd.run.cluster.now)) + 5000);
+        crowd.surge(|caller, key| {
+            let (get, expire) = (
+                Op::Get { field: None },
+                WriteOp::Expire { lifetime, only: Conditions::default() },
+            );
+            match caller {
+                0 | 9 => Some(vec![add(key, None, 1000), answered(key, get)]),
+                4 | 5 => Some(vec![answered(key, get), set(key, None, 7.into())]),
+                13 => Some(vec![guard(key, None, Test::AtLeast(1000)), set(key, None, 8.into())]),
+                17 => Some(vec![step(key, Op::WriteOp { field: None, edit: Box::new(expire) })]),
+                _ => None,
+            }
+        });
+    }
+    crowd.conclude();
+}
+
+#[test]
+fn an_anchors_next_leader_does_not_guess_what_a_delegated_string_holds() {
+    let mut crowd = Crowd::new();
+    crowd.run.cluster.network.storm = Some(Storm::of_late_resolves(millis(10)));
+    for round in 0..30 {
+        (0..3).for_each(|_| _ = crowd.surge(|_, _| None));
+        let victim = crowd.run.cluster.leaders()[&GroupId(round % 3)].0;
+        crowd.run.inject(Fault::Crash, victim);
+        crowd.run.recover().unwrap();
+    }
+    crowd.conclude();
+}
