@@ -3,7 +3,10 @@
 use tallyport_model::step::Use;
 
 use super::*;
-use crate::{network::Kind, rng::seconds};
+use crate::{
+    network::{Kind, Storm},
+    rng::{millis, seconds},
+};
 
 const PAY: &str = "local price = redis.call('INCR', KEYS[1]) redis.call('GET', KEYS[2])
     return redis.call('INCRBY', KEYS[3], -price)";
@@ -70,6 +73,37 @@ fn a_script_that_borrows_does_what_it_does_in_its_session() {
             (reply, say(run, &named(read)))
         });
         assert_eq!(first, second, "{calls}");
+    }
+}
+
+/// Commits that share a collection and are applied out of order leave notes in it, which its copy must keep.
+#[test]
+fn a_script_borrows_collections_that_others_have_just_shared() {
+    let (run, caller) = (&mut cluster(3), &mut Caller::new());
+    let script = "local c = redis.call for n = 1, 3 do c('INCR', KEYS[n]) end
+        c('RPUSH', KEYS[4], 'last') c('ZADD', KEYS[5], 0, 'first')
+        return {c('LRANGE', KEYS[4], 0, -1), c('ZRANGE', KEYS[5], 0, -1), c('ZRANK', KEYS[5], 7)}";
+    for round in 0..6 {
+        let [one, two, three, list, board] = keys_on(run, [0, 0, 0, 1, 1]);
+        say(run, &format!("RPUSH {list} first; ZADD {board} 99 last"));
+        run.cluster.network.storm = Some(Storm::of_late_resolves(millis(20)));
+        for number in 1..=12 {
+            let [id, heavy] = keys_on(run, [2 + number % 2; 2]);
+            let (mut other, padding) = (Caller::new(), "x".repeat(500));
+            let writes = format!("RPUSH {list} {number} ZADD {board} {number} {number}");
+            other.send(&format!("TXN {id} {writes} SET {heavy} {padding}"));
+            let (_, request) = other.next_request(run).unwrap();
+            run.cluster.request(usize::from(number) % 3, request);
+        }
+        run.pass(millis(500)).unwrap();
+        run.cluster.network.storm = None;
+        let call = eval(script, &[&one, &two, &three, &list, &board], "");
+        let (reply, has_borrowed) = borrow(caller, run, &call);
+        assert_eq!(has_borrowed, round > 0);
+        let stored = say(run, &format!("LRANGE {list} 0 -1"));
+        assert_eq!(stored.split(' ').count(), 14);
+        assert_eq!(reply, format!("[{stored} [first 1 2 3 4 5 6 7 8 9 10 11 12 last] 7]"));
+        assert_eq!(say(run, &format!("ZRANK {board} last")), "13");
     }
 }
 
