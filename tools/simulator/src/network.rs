@@ -146,16 +146,13 @@ impl Storm {
 
     /// One group's entries may reach its followers after another's that were sent later.
     pub fn of_late_appends(lateness: Duration) -> Storm {
-        let mut storm = Storm { lateness, ..Storm::default() };
-        storm.late[Kind::Replication as usize] = 0.5;
-        storm
+        Storm::of_late(Kind::Replication, lateness)
     }
 
-    /// Participants hear of commits out of order.
-    #[cfg(test)]
-    pub fn of_late_resolves(lateness: Duration) -> Storm {
+    /// Messages of this kind overtake each other.
+    pub fn of_late(kind: Kind, lateness: Duration) -> Storm {
         let mut storm = Storm { lateness, ..Storm::default() };
-        storm.late[Kind::Resolve as usize] = 0.5;
+        storm.late[kind as usize] = 0.5;
         storm
     }
 

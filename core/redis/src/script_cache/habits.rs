@@ -16,10 +16,12 @@ use tallyport_model::{
 
 /// When so many scripts are known, all are forgotten.
 const MAX_SCRIPTS: usize = 4096;
-/// Each call earns one credit, and each offer that comes back costs this many. So a script that can
-/// seldom borrow, as one with two large keys, wastes an attempt on only one call in so many.
-const COST_OF_RETURN: i32 = 16;
-const MAX_CREDIT: i32 = 16 * COST_OF_RETURN;
+/// Each call earns one credit, and each offer that comes back costs this many.
+const COST_OF_RETURN: u32 = 16;
+const MAX_CREDIT: u32 = 16 * COST_OF_RETURN;
+/// A script that has no credit left offers loans only now and then. So one that can seldom borrow, because it
+/// has two large keys or finds other keys each time, wastes attempts on only one call in about so many.
+const MAX_PAUSE: u32 = 256;
 
 /// How a script uses each of its declared keys, if at all.
 pub type Uses = [Option<Use>; MAX_LOANS];
@@ -35,7 +37,10 @@ struct Habit {
     uses: Uses,
     /// Whether it has left its shard although all of its declared keys were there.
     wanders: bool,
-    credit: i32,
+    credit: u32,
+    /// How many calls make no offer after each that does, and how many of those are still to come.
+    pause: u32,
+    skipped: u32,
 }
 
 impl Habits {
@@ -48,15 +53,23 @@ impl Habits {
         (!self.0.is_empty() && script.keys.len() <= MAX_LOANS).then_some(())?;
         let name = self.name(&script.source);
         let habit = self.0.get_mut(&name).filter(|habit| is_spread || habit.wanders)?;
+        if habit.skipped > 0 {
+            habit.skipped -= 1;
+            return None;
+        }
+        (habit.pause, habit.skipped) = (habit.pause / 2, habit.pause);
         habit.credit = MAX_CREDIT.min(habit.credit + 1);
         let uses_any = habit.uses[..script.keys.len()].iter().any(Option::is_some);
-        (habit.credit > 0 && uses_any).then_some((name, habit.uses))
+        uses_any.then_some((name, habit.uses))
     }
 
     /// A call that offered loans must run in its session after all.
     pub fn note_return(&mut self, name: SourceHash) {
-        if let Some(habit) = self.0.get_mut(&name) {
-            habit.credit = (habit.credit - COST_OF_RETURN).max(-COST_OF_RETURN);
+        let Some(habit) = self.0.get_mut(&name) else { return };
+        habit.credit = habit.credit.saturating_sub(COST_OF_RETURN);
+        if habit.credit == 0 {
+            habit.pause = (4 * habit.pause).clamp(4, MAX_PAUSE);
+            habit.skipped = habit.skipped.max(habit.pause);
         }
     }
 
@@ -75,7 +88,13 @@ impl Habits {
         if self.0.len() >= MAX_SCRIPTS {
             self.0.clear();
         }
-        let new = Habit { uses: [None; MAX_LOANS], wanders: false, credit: MAX_CREDIT };
+        let new = Habit {
+            uses: [None; MAX_LOANS],
+            wanders: false,
+            credit: MAX_CREDIT,
+            pause: 0,
+            skipped: 0,
+        };
         let habit = self.0.entry(name).or_insert(new);
         habit.wanders |= writes_across && !is_spread(&mut script.keys.iter());
         for (key, known) in script.keys.iter().zip(&mut habit.uses) {
@@ -93,4 +112,49 @@ fn use_of(key: &Blob, steps: &[Step]) -> Option<Use> {
         true if on_key().any(needs_all) => Use::Own,
         true => Use::Share,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        Timestamp,
+        step::{Op, Writes},
+    };
+
+    use super::*;
+
+    /// Of so many calls of a script that writes across shards, how many offer loans.
+    fn offers(habits: &mut Habits, calls: usize, comes_back: impl Fn(usize) -> bool) -> usize {
+        let script = Script {
+            source: "its source".into(),
+            keys: (0..8).map(Blob::from).collect(),
+            arguments: Vec::new(),
+            wall: Timestamp(1),
+            agreed: None,
+            seed: 0,
+            writes: Writes::Allowed,
+            is_in_block: false,
+            user: None,
+        };
+        let (key, op) = (script.keys[0].clone(), Op::Delete { field: None });
+        habits.learn(
+            &script,
+            &[Step { key, op, position: 1, answered: false }],
+            &SlotMap::even(16),
+        );
+        let is_offered = |call: &usize| {
+            let offer = habits.offer(&script, true);
+            offer.filter(|_| comes_back(*call)).into_iter().for_each(|it| habits.note_return(it.0));
+            offer.is_some()
+        };
+        (0..calls).filter(is_offered).count()
+    }
+
+    #[test]
+    fn a_script_offers_loans_unless_they_keep_coming_back_and_again_when_that_ends() {
+        let habits = &mut Habits::default();
+        assert_eq!(offers(habits, 10_000, |call| call % 20 == 0), 10_000);
+        assert!((20..100).contains(&offers(habits, 10_000, |_| true)));
+        assert!(offers(habits, 10_000, |_| false) > 9000);
+    }
 }

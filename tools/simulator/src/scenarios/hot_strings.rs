@@ -3,13 +3,12 @@
 use tallyport_model::{
     Blob, GroupId,
     request::{Answer, Outcome, Request},
-    step::{Conditions, Lifetime, Op, Step, Test, WriteOp},
+    step::{Conditions, Lifetime, Op, ReadOp, Step, Test, WriteOp},
 };
 
 use super::cluster;
 use crate::{
-    fault_kinds::Fault,
-    network::Storm,
+    network::{Kind, Storm},
     rng::{millis, millis_of, seconds, wall_time},
     run::Run,
     steps::{add, answered, guard, set, step},
@@ -34,8 +33,7 @@ impl Crowd {
     }
 
     /// Each caller sets all of the keys, unless `other` has steps for it. Readers come meanwhile.
-    /// Returns how many have committed.
-    fn surge(&mut self, other: impl Fn(usize, &Blob) -> Option<Vec<Step>>) -> usize {
+    fn start(&mut self, other: impl Fn(usize, &Blob) -> Option<Vec<Step>>) -> Vec<usize> {
         let mut calls = Vec::new();
         for caller in 0..CALLERS {
             self.serial += 1;
@@ -46,13 +44,20 @@ impl Crowd {
             calls.push(self.run.cluster.request(caller % 3, write));
         }
         for machine in (0..3).cycle().take(60) {
-            let gets = self.keys.iter().map(|key| answered(key, Op::Get { field: None }));
+            let looks = [Op::Get { field: None }, Op::ReadOp(ReadOp::Expiry)];
+            let gets = self.keys.iter().flat_map(|key| looks.clone().map(|op| answered(key, op)));
             self.run.cluster.request(machine, Request::Read(gets.collect()));
             self.run.pass(std::time::Duration::from_micros(500)).unwrap();
             let intents =
                 self.run.cluster.leaders().into_values().map(|it| it.1.open_intents as u64);
             self.most_intents = intents.fold(self.most_intents, u64::max);
         }
+        calls
+    }
+
+    /// The same, to its end. Returns how many have committed.
+    fn surge(&mut self, other: impl Fn(usize, &Blob) -> Option<Vec<Step>>) -> usize {
+        let calls = self.start(other);
         let answers = calls.into_iter().map(|call| self.run.await_answer(call).unwrap());
         answers.filter(|it| matches!(it, Some(Answer::Final(Outcome::Committed { .. })))).count()
     }
@@ -66,7 +71,7 @@ impl Crowd {
 #[test]
 fn those_who_overwrite_the_same_hot_strings_hold_them_together_and_resolve_in_any_order() {
     let mut crowd = Crowd::new();
-    crowd.run.cluster.network.storm = Some(Storm::of_late_resolves(millis(10)));
+    crowd.run.cluster.network.storm = Some(Storm::of_late(Kind::Resolve, millis(10)));
     for _ in 0..20 {
         assert_eq!(crowd.surge(|_, _| None), CALLERS);
     }
@@ -77,7 +82,7 @@ fn those_who_overwrite_the_same_hot_strings_hold_them_together_and_resolve_in_an
 #[test]
 fn those_who_look_at_a_hot_string_or_give_it_a_lifetime_take_turns_with_those_who_overwrite_it() {
     let mut crowd = Crowd::new();
-    crowd.run.cluster.network.storm = Some(Storm::of_late_resolves(millis(10)));
+    crowd.run.cluster.network.storm = Some(Storm::of_late(Kind::Resolve, millis(10)));
     for _ in 0..30 {
         let lifetime = Lifetime::Until(millis_of(wall_time(crowd.run.cluster.now)) + 5000);
         crowd.surge(|caller, key| {
@@ -98,13 +103,35 @@ fn those_who_look_at_a_hot_string_or_give_it_a_lifetime_take_turns_with_those_wh
 }
 
 #[test]
+fn only_the_first_to_overwrite_a_hot_string_ends_its_lifetime() {
+    let mut crowd = Crowd::new();
+    crowd.run.cluster.network.storm = Some(Storm::of_late(Kind::Resolve, millis(10)));
+    for _ in 0..30 {
+        let lifetime = Lifetime::Until(millis_of(wall_time(crowd.run.cluster.now)) + 5000);
+        let edit = Box::new(WriteOp::Expire { lifetime, only: Conditions::default() });
+        let expire = |key| step(key, Op::WriteOp { field: None, edit: edit.clone() });
+        // The crowd waits for this, and then finds the lifetimes.
+        let steps = crowd.keys.iter().map(expire).collect();
+        crowd.run.cluster.request(0, Request::Write { steps, idempotency_key: None });
+        crowd.surge(|_, _| None);
+    }
+    crowd.conclude();
+}
+
+/// The anchor's leader is lost while some of the Decides are still on their way.
+#[test]
 fn an_anchors_next_leader_does_not_guess_what_a_delegated_string_holds() {
     let mut crowd = Crowd::new();
-    crowd.run.cluster.network.storm = Some(Storm::of_late_resolves(millis(10)));
-    for round in 0..30 {
+    for round in 0..12 {
+        crowd.run.cluster.network.storm = None;
         (0..3).for_each(|_| _ = crowd.surge(|_, _| None));
+        crowd.run.cluster.network.storm = Some(Storm::of_late(Kind::Decide, millis(900)));
+        let calls = crowd.start(|_, _| None);
         let victim = crowd.run.cluster.leaders()[&GroupId(round % 3)].0;
-        crowd.run.inject(Fault::Crash, victim);
+        crowd.run.cluster.crash(victim);
+        crowd.run.cluster.report_exit(victim);
+        calls.into_iter().for_each(|call| _ = crowd.run.await_answer(call).unwrap());
+        crowd.run.cluster.start(victim);
         crowd.run.recover().unwrap();
     }
     crowd.conclude();

@@ -86,7 +86,7 @@ fn a_script_borrows_collections_that_others_have_just_shared() {
     for round in 0..6 {
         let [one, two, three, list, board] = keys_on(run, [0, 0, 0, 1, 1]);
         say(run, &format!("RPUSH {list} first; ZADD {board} 99 last"));
-        run.cluster.network.storm = Some(Storm::of_late_resolves(millis(20)));
+        run.cluster.network.storm = Some(Storm::of_late(Kind::Resolve, millis(20)));
         for number in 1..=12 {
             let [id, heavy] = keys_on(run, [2 + number % 2; 2]);
             let (mut other, padding) = (Caller::new(), "x".repeat(500));
