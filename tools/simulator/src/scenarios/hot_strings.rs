@@ -110,9 +110,9 @@ fn only_the_first_to_overwrite_a_hot_string_ends_its_lifetime() {
         let lifetime = Lifetime::Until(millis_of(wall_time(crowd.run.cluster.now)) + 5000);
         let edit = Box::new(WriteOp::Expire { lifetime, only: Conditions::default() });
         let expire = |key| step(key, Op::WriteOp { field: None, edit: edit.clone() });
-        // The crowd waits for this, and then finds the lifetimes.
+        // If its Resolve is late, the crowd waits for this and then finds the lifetimes.
         let steps = crowd.keys.iter().map(expire).collect();
-        crowd.run.cluster.request(0, Request::Write { steps, idempotency_key: None });
+        crowd.run.call(0, Request::Write { steps, idempotency_key: None }).unwrap();
         crowd.surge(|_, _| None);
     }
     crowd.conclude();
