@@ -10,9 +10,11 @@
 use std::hash::BuildHasher;
 
 use tallyport_model::{
-    Blob, HashMap, SlotMap,
+    Blob, HashMap, Slot, SlotMap, coverage,
     step::{MAX_LOANS, Script, Step, Use},
 };
+
+use crate::plan::scripts::Snapshot;
 
 /// When so many scripts are known, all are forgotten.
 const MAX_SCRIPTS: usize = 4096;
@@ -22,6 +24,8 @@ const MAX_CREDIT: u32 = 16 * COST_OF_RETURN;
 /// A script that has no credit left offers loans only now and then. So one that can seldom borrow, because it
 /// has two large keys or finds other keys each time, wastes attempts on only one call in about so many.
 const MAX_PAUSE: u32 = 256;
+/// A call that chases its keys outweighs so many that lose a race and keep theirs.
+const WEIGHT_OF_CHASE: i8 = 8;
 
 /// How a script uses each of its declared keys, if at all.
 pub type Uses = [Option<Use>; MAX_LOANS];
@@ -37,6 +41,10 @@ struct Habit {
     uses: Uses,
     /// Whether it has left its shard although all of its declared keys were there.
     wanders: bool,
+    /// If it finds keys as it runs, it borrows only while this is positive. Each find costs a leader another
+    /// attempt, which pays only if sessions lose races. It never pays if the script *chases* keys that a busy key
+    /// names, as a buyer of the cheapest lot does, since only a session can hold that key still.
+    score: Option<i8>,
     credit: u32,
     /// How many calls make no offer after each that does, and how many of those are still to come.
     pause: u32,
@@ -53,6 +61,7 @@ impl Habits {
         (!self.0.is_empty() && script.keys.len() <= MAX_LOANS).then_some(())?;
         let name = self.name(&script.source);
         let habit = self.0.get_mut(&name).filter(|habit| is_spread || habit.wanders)?;
+        habit.score.is_none_or(|score| score > 0).then_some(())?;
         if habit.skipped > 0 {
             habit.skipped -= 1;
             return None;
@@ -73,8 +82,8 @@ impl Habits {
         }
     }
 
-    /// Takes the steps of a whole run in a session.
-    pub fn learn(&mut self, script: &Script, steps: &[Step], slots: &SlotMap) {
+    /// Takes the steps of a whole run in a session, which was made on this snapshot.
+    pub fn learn(&mut self, script: &Script, steps: &[Step], snapshot: &Snapshot, slots: &SlotMap) {
         let is_spread = |keys: &mut dyn Iterator<Item = &Blob>| {
             let mut shards = keys.map(|key| slots.owner_of_key(key));
             shards.next().is_some_and(|first| shards.any(|other| other != first))
@@ -91,12 +100,23 @@ impl Habits {
         let new = Habit {
             uses: [None; MAX_LOANS],
             wanders: false,
+            score: None,
             credit: MAX_CREDIT,
             pause: 0,
             skipped: 0,
         };
         let habit = self.0.entry(name).or_insert(new);
         habit.wanders |= writes_across && !is_spread(&mut script.keys.iter());
+        let is_declared = |slot| script.keys.iter().any(|key| Slot::of(key) == slot);
+        if !snapshot.found.iter().all(|key| is_declared(Slot::of(key))) {
+            let score = habit.score.get_or_insert(0);
+            if snapshot.found.iter().any(|key| steps.iter().all(|step| step.key != *key)) {
+                coverage::reached("a script chases the keys that a busy key names");
+                *score = score.saturating_sub(WEIGHT_OF_CHASE);
+            } else if snapshot.has_lost_race() {
+                *score = WEIGHT_OF_CHASE.min(*score + 1);
+            }
+        }
         for (key, known) in script.keys.iter().zip(&mut habit.uses) {
             *known = use_of(key, steps).max(*known);
         }
@@ -140,6 +160,7 @@ mod tests {
         habits.learn(
             &script,
             &[Step { key, op, position: 1, answered: false }],
+            &Snapshot::default(),
             &SlotMap::even(16),
         );
         let is_offered = |call: &usize| {

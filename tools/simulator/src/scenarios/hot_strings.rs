@@ -105,15 +105,16 @@ fn those_who_look_at_a_hot_string_or_give_it_a_lifetime_take_turns_with_those_wh
 #[test]
 fn only_the_first_to_overwrite_a_hot_string_ends_its_lifetime() {
     let mut crowd = Crowd::new();
-    crowd.run.cluster.network.storm = Some(Storm::of_late(Kind::Resolve, millis(10)));
-    for _ in 0..30 {
+    for _ in 0..10 {
         let lifetime = Lifetime::Until(millis_of(wall_time(crowd.run.cluster.now)) + 5000);
         let edit = Box::new(WriteOp::Expire { lifetime, only: Conditions::default() });
         let expire = |key| step(key, Op::WriteOp { field: None, edit: edit.clone() });
-        // If its Resolve is late, the crowd waits for this and then finds the lifetimes.
+        // The crowd waits for this, and then finds the lifetimes.
+        crowd.run.cluster.network.storm = Some(Storm::of_lost_outcomes());
         let steps = crowd.keys.iter().map(expire).collect();
         crowd.run.call(0, Request::Write { steps, idempotency_key: None }).unwrap();
-        crowd.surge(|_, _| None);
+        crowd.run.cluster.network.storm = Some(Storm::of_late(Kind::Resolve, millis(10)));
+        (0..3).for_each(|_| _ = crowd.surge(|_, _| None));
     }
     crowd.conclude();
 }

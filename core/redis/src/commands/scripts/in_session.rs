@@ -97,6 +97,8 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         let needed: HashSet<_> = steps.iter().take(sure).map(|step| shard_of(&step.key)).collect();
         snapshot.seen.retain(|(key, _)| needed.contains(&shard_of(key)));
     }
+    snapshot
+        .note_found(&steps[..side_effects.steps_before_guess.unwrap_or(steps.len())], &script.keys);
     snapshot.work = granted - work_left;
     // Alone or in a snapshot, a script that writes nothing took effect when it read.
     let shares_commit = script.is_in_block && !scripts.setting.is_pinned;
@@ -153,7 +155,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
             // A leader can neither publish nor list keys.
             if side_effects.messages.is_empty() && snapshot.key_scans.is_empty() {
                 let Setting { policy, slots, .. } = &scripts.setting;
-                policy.scripts.habits().learn(script, &steps, slots);
+                policy.scripts.habits().learn(script, &steps, snapshot, slots);
             }
             publications.messages.extend(side_effects.messages);
             let is_txn = scripts.setting.is_txn;

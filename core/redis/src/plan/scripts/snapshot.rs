@@ -7,7 +7,7 @@
 use tallyport_model::{
     Blob, HashMap, Timestamp,
     key_scan::{KeyScan, Scope},
-    step::{Op, Output, Reason, Step, weigh},
+    step::{MAX_LOANS, Op, Output, Reason, Step, weigh},
 };
 
 /// A script whose way keeps changing with its keys reserves them after so many wasted reads.
@@ -37,6 +37,8 @@ pub struct Snapshot {
     /// The places whose outputs the latest run looked at, and the work that it did.
     pub seen: Vec<Place>,
     pub work: u64,
+    /// The first few undeclared keys that its runs have named without a guess.
+    pub found: Vec<Blob>,
     /// Whether that run went on from guesses, and whether a read of what such a run wanted has failed.
     pub has_guessed: bool,
     pub forbids_guesses: bool,
@@ -92,6 +94,22 @@ impl Replay<'_> {
 impl Snapshot {
     pub fn replay(&self) -> Replay<'_> {
         Replay { snapshot: self, ahead: HashMap::default(), has_differed: false, steps: Vec::new() }
+    }
+
+    /// Takes the steps that a run has made before any guess, of a script that declares these keys.
+    pub fn note_found(&mut self, steps: &[Step], declared: &[Blob]) {
+        // Only such a script can borrow.
+        let most = if (1..=MAX_LOANS).contains(&declared.len()) { MAX_LOANS } else { 0 };
+        for Step { key, .. } in steps {
+            if self.found.len() < most && !declared.contains(key) && !self.found.contains(key) {
+                self.found.push(key.clone());
+            }
+        }
+    }
+
+    /// Whether a commit that rested on it has failed, or its reads have kept changing.
+    pub fn has_lost_race(&self) -> bool {
+        self.setbacks >= MAX_SETBACKS
     }
 
     pub fn memory(&self) -> usize {

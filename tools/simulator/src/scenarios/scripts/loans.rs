@@ -154,14 +154,39 @@ fn clauses_on_a_lent_key_keep_their_order_with_the_script() {
     assert_eq!(say(run, &format!("OUTCOME {first}")), "[committed [98]]");
 }
 
+/// Runs a script in its session, and another command just before its first commit.
+fn lose_race(caller: &mut Caller, run: &mut Run, (script, key): (&str, &str), other: &str) {
+    let mut other = Some(other);
+    caller.say_amid(run, script, |run, request| {
+        assert_eq!(loans_of(request), []);
+        other
+            .take_if(|_| commits(request, key))
+            .into_iter()
+            .for_each(|other| drop(say(run, other)));
+    });
+}
+
 #[test]
-fn a_script_borrows_the_keys_that_it_finds() {
+fn a_script_borrows_the_keys_that_it_finds_once_it_has_lost_a_race() {
     let (run, caller) = (&mut cluster(3), &mut Caller::new());
     let [listing, seller, guild] = keys_on(run, [0, 1, 2]);
     say(run, &format!("SET {listing} {seller}; SET {seller} {guild}"));
     let script = "return redis.call('INCR', redis.call('GET', redis.call('GET', KEYS[1])))";
-    let replies = [(); 2].map(|()| borrow(caller, run, &eval(script, &[&listing], "")));
-    assert_eq!(replies, [("1".into(), false), ("2".into(), true)]);
+    let call = eval(script, &[&listing], "");
+    caller.say(run, &call);
+    lose_race(caller, run, (&call, &guild), &format!("INCRBY {guild} 10"));
+    assert_eq!(borrow(caller, run, &call), ("13".into(), true));
+}
+
+#[test]
+fn a_script_that_finds_other_keys_after_each_race_stays_in_its_session() {
+    let (run, caller) = (&mut cluster(3), &mut Caller::new());
+    let [book, first, second] = keys_on(run, [0, 1, 1]);
+    say(run, &format!("SET {book} {first}"));
+    let buy = eval("return redis.call('INCR', redis.call('GET', KEYS[1]))", &[&book], "");
+    lose_race(caller, run, (&buy, &first), &format!("SET {book} {second}"));
+    lose_race(caller, run, (&buy, &second), &format!("SET {book} {first}"));
+    assert_eq!(borrow(caller, run, &buy), ("1".into(), false));
 }
 
 #[test]
