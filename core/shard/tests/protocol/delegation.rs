@@ -246,3 +246,20 @@ fn a_delegation_stays_open_until_somebody_else_wants_its_counter() {
     [PAIR, ELSEWHERE, PAIR].into_iter().for_each(|line| _ = harness.send(line));
     assert_eq!((harness.report('b').open_intents, harness.report('b').waiting), (4, 2));
 }
+
+/// The first to overwrite it ends its lifetime, and a participant could not tell which that is.
+#[test]
+fn a_hot_string_is_delegated_unless_it_has_a_lifetime() {
+    for (lifetime, members) in [("", 3), (", EXPIRE b", 1)] {
+        let mut harness = Harness::tuned(|tuning| tuning.shard.hot = 0);
+        assert_eq!(harness.run("SET b 1, SET c 1"), "ok");
+        let holder = harness.prepare(&format!("SET c 1, SET b 10{lifetime}"));
+        let tickets = [(); 3].map(|()| harness.send("SET c 2, SET b 2"));
+        harness.delay(Prepared);
+        assert_eq!(harness.decide(&holder), "ok");
+        let prepared = harness.intercept(Prepared);
+        assert_eq!(prepared.len(), members);
+        harness.deliver(&prepared);
+        assert_eq!(tickets.map(|it| harness.wait(it)), ["ok"; 3]);
+    }
+}

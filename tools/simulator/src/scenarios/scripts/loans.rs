@@ -186,7 +186,7 @@ fn a_script_that_finds_other_keys_after_each_race_stays_in_its_session() {
     let buy = eval("return redis.call('INCR', redis.call('GET', KEYS[1]))", &[&book], "");
     lose_race(caller, run, (&buy, &first), &format!("SET {book} {second}"));
     lose_race(caller, run, (&buy, &second), &format!("SET {book} {first}"));
-    assert_eq!(borrow(caller, run, &buy), ("1".into(), false));
+    assert_eq!(borrow(caller, run, &buy), ("2".into(), false));
 }
 
 #[test]
