@@ -251,8 +251,8 @@ fn a_delegation_stays_open_until_somebody_else_wants_its_counter() {
 #[test]
 fn a_hot_string_is_delegated_unless_it_has_a_lifetime() {
     for (lifetime, members) in [("", 3), (", EXPIRE b", 1)] {
-        let mut harness = Harness::tuned(|tuning| tuning.shard.hot = 0);
-        assert_eq!(harness.run("SET b 1, SET c 1"), "ok");
+        let mut harness = Harness::new();
+        crate::hot::heat_up(&mut harness);
         let holder = harness.prepare(&format!("SET c 1, SET b 10{lifetime}"));
         let tickets = [(); 3].map(|()| harness.send("SET c 2, SET b 2"));
         harness.delay(Prepared);

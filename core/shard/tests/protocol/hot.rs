@@ -14,7 +14,8 @@ fn a_line_for_two_hot_keys_holds_nothing_and_is_served_in_order() {
     let mut harness = Harness::tuned(|it| it.coordinator.max_window = 2);
     heat_up(&mut harness);
     harness.delay(Decide);
-    let line: Vec<_> = (0..50).map(|n| harness.send(&format!("SET b {n}, SET c {n}"))).collect();
+    let line: Vec<_> =
+        (0..50).map(|n| harness.send(&format!("SET b {n}, GET b, SET c {n}"))).collect();
     assert_eq!((harness.report('b').open_intents, harness.report('b').waiting), (1, 1));
     for (&served, &next) in line.iter().zip(&line[1..]) {
         let decide = harness.intercept(Decide);

@@ -82,7 +82,7 @@ fn room_is_not_given_again_while_its_request_is_taking_an_earlier_lock() {
     heat_up(&mut harness);
     (0..30).for_each(|n| assert_eq!(harness.run(&format!("SET d{n} free")), "ok"));
     harness.delay(Decide);
-    let claim = |n| format!("IF d{n} EQ free, SET d{n} mine, SET b 2, SET c 2");
+    let claim = |n| format!("IF d{n} EQ free, SET d{n} mine, SET b 2, GET b, SET c 2");
     let tickets: Vec<_> = (0..30).map(|n| harness.send(&claim(n))).collect();
     // All that wait in the lock have their turns, while the claims of the next go unanswered.
     harness.delay(Prepared);
