@@ -48,8 +48,7 @@ impl Crowd {
             let gets = self.keys.iter().flat_map(|key| looks.clone().map(|op| answered(key, op)));
             self.run.cluster.request(machine, Request::Read(gets.collect()));
             self.run.pass(std::time::Duration::from_micros(500)).unwrap();
-            let intents =
-                self.run.cluster.leaders().into_values().map(|it| it.1.open_intents as u64);
+            let intents = self.run.cluster.leaders().into_values().map(|it| it.1.open_intents);
             self.most_intents = intents.fold(self.most_intents, u64::max);
         }
         calls
