@@ -17,6 +17,10 @@ pub trait Directory: Send + Sync {
     fn slots(&self) -> SlotMap;
     /// The nodes that hold the shard, the likeliest leader first.
     fn replicas(&self, shard: GroupId) -> Vec<NodeId>;
+    /// Shows `visit` those of every shard. A large cluster's map changes often, so this should be quick.
+    fn visit_replicas(&self, visit: &mut dyn FnMut(GroupId, &[NodeId])) {
+        self.slots().shards().for_each(|shard| visit(shard, &self.replicas(shard)));
+    }
     /// The cluster's ID, which is part of each cursor of the change feed.
     fn cluster(&self) -> ClusterId {
         ClusterId(0)

@@ -12,6 +12,7 @@ mod route;
 
 use std::{sync::Arc, time::Duration};
 
+use smallvec::SmallVec;
 use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, NodeId, SlotMap, coverage, protocol::ToShard,
     records::Outgoing, transport,
@@ -38,6 +39,8 @@ pub struct Routes {
     pub extra_time: Duration,
     routes: Vec<Route>,
     troubles: Vec<Trouble>,
+    /// The nodes that hold each shard, by the map, with the likeliest leader first.
+    replicas: Vec<SmallVec<[NodeId; 3]>>,
     epoch: Epoch,
     /// The shards that owe an answer.
     watched: Vec<GroupId>,
@@ -60,26 +63,33 @@ impl Routes {
         self.seen = self.seen.filter(|_| self.slots.shard_count() == self.shards());
         self.troubles.resize(self.slots.shard_count().into(), Trouble::default());
         self.routes.resize(self.slots.shard_count().into(), Route::default());
-        self.routes.iter_mut().for_each(|route| route.choice = Choice::Unmade);
-        if let Some(old) = self.directory.replace(directory) {
-            self.follow_preferences(&*old);
+        self.replicas.resize(self.slots.shard_count().into(), Default::default());
+        if self.directory.as_ref().is_none_or(|old| old.nodes() != directory.nodes()) {
+            self.routes.iter_mut().for_each(|route| route.choice = Choice::Unmade);
         }
+        directory.visit_replicas(&mut |shard, nodes| {
+            if self.replicas.get(usize::from(shard.0)).is_some_and(|known| known[..] != *nodes) {
+                self.change_replicas(shard, nodes);
+            }
+        });
+        self.directory = Some(directory);
     }
 
     /// A coordinator may not use a shard for minutes, and would then wait for a leader that is long dead.
     /// So a route that is idle follows the map when that prefers another leader.
-    fn follow_preferences(&mut self, old: &dyn Directory) {
-        for shard in (0..self.shards()).map(GroupId) {
-            let preferred = self.preferred_leader(shard);
-            let route = &mut self.routes[usize::from(shard.0)];
-            if route.leader().is_some()
-                && route.leader() != preferred
-                && !route.is_watched
-                && route.leader() == old.replicas(shard).first().copied()
-            {
-                (route.heard, route.had_majority) = (None, None);
-                route.change_leader(preferred, &mut self.epoch);
-            }
+    #[inline(never)]
+    fn change_replicas(&mut self, shard: GroupId, nodes: &[NodeId]) {
+        let at = usize::from(shard.0);
+        let old = std::mem::replace(&mut self.replicas[at], SmallVec::from_slice(nodes));
+        let (route, preferred) = (&mut self.routes[at], nodes.first().copied());
+        route.choice = Choice::Unmade;
+        if route.leader().is_some()
+            && route.leader() != preferred
+            && !route.is_watched
+            && route.leader() == old.first().copied()
+        {
+            (route.heard, route.had_majority) = (None, None);
+            route.change_leader(preferred, &mut self.epoch);
         }
     }
 
@@ -519,7 +529,7 @@ impl Routes {
         match route.leader() {
             Some(leader) => leader_ping(shard, leader, outgoing),
             None => {
-                let nodes = self.replicas(shard).into_iter().take(most);
+                let nodes = self.replicas(shard).iter().copied().take(most);
                 nodes.for_each(|node| leader_ping(shard, node, outgoing));
             }
         }
@@ -541,8 +551,8 @@ impl Routes {
         self.replicas(shard).first().copied()
     }
 
-    pub fn replicas(&self, shard: GroupId) -> Vec<NodeId> {
-        self.directory.as_ref().map_or_else(Vec::new, |directory| directory.replicas(shard))
+    pub fn replicas(&self, shard: GroupId) -> &[NodeId] {
+        self.replicas.get(usize::from(shard.0)).map_or(&[], |nodes| nodes)
     }
 }
 

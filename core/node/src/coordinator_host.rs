@@ -73,6 +73,14 @@ impl Directory for Routes {
         self.map.nodes_of(group)
     }
 
+    fn visit_replicas(&self, visit: &mut dyn FnMut(GroupId, &[NodeId])) {
+        let mut nodes = Vec::new();
+        for (&group, assignment) in &self.map.groups {
+            assignment.list_nodes(&mut nodes);
+            visit(group, &nodes);
+        }
+    }
+
     fn cluster(&self) -> ClusterId {
         self.map.cluster
     }
@@ -395,7 +403,8 @@ fn is_plain(request: &Request) -> bool {
         | Request::MergedRead(steps)
         | Request::Write { steps, .. }
         | Request::MergedWrite { steps, .. } => {
-            !steps.has(Traits::RARE) && steps.as_bytes().len() <= MAX_ARRIVAL_BYTES
+            !steps.has(Traits::TIMED | Traits::SCRIPT)
+                && steps.as_bytes().len() <= MAX_ARRIVAL_BYTES
         }
         _ => false,
     }

@@ -4,6 +4,7 @@
 //! each node is asked on behalf of the one before it in its replica set, so the shards that one node leads
 //! share their questions.
 
+use smallvec::SmallVec;
 use tallyport_model::{GroupId, Instant, NodeId};
 
 use super::Routes;
@@ -75,13 +76,13 @@ impl Routes {
     fn order_followers(&self, shard: GroupId, leader: NodeId) -> [Option<(NodeId, bool)>; 2] {
         let Some(directory) = &self.directory else { return [None; 2] };
         let is_local = |node| directory.is_local(node);
-        let mut nodes = self.replicas(shard);
+        let mut nodes = SmallVec::<[NodeId; 4]>::from_slice(self.replicas(shard));
         // The leader and one follower are no majority of five.
         // Among more nodes, the shards that this one leads have so many followers that their rounds take fewer messages.
         if nodes.len() >= 5 || is_local(leader) && directory.nodes() > nodes.len() {
             return [None; 2];
         }
-        nodes.retain(|&node| node != leader);
+        nodes.retain(|node| *node != leader);
         nodes.sort_by_key(|&node| (!is_local(node), node < leader, node));
         // A leader on this node falls back on its own round, which it needs anyway if its keys have lifetimes.
         nodes.truncate(if is_local(leader) { 1 } else { 2 });

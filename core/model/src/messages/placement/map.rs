@@ -127,6 +127,17 @@ impl Assignment {
         self.target.iter().chain(&self.leaving).copied()
     }
 
+    /// Replaces a list with the nodes of those, each once.
+    #[inline]
+    pub fn list_nodes(&self, nodes: &mut Vec<NodeId>) {
+        nodes.clear();
+        for replica in self.replicas() {
+            if !nodes.contains(&replica.node()) {
+                nodes.push(replica.node());
+            }
+        }
+    }
+
     /// The replica that `node` should run. A replacement on the same node waits until the old one
     /// has gone, since it would delete the old one's data.
     pub fn replica_on(&self, node: NodeId) -> Option<ReplicaId> {
@@ -324,11 +335,7 @@ impl ShardMap {
     /// The nodes that hold `group`, the likeliest leader first.
     pub fn nodes_of(&self, group: GroupId) -> Vec<NodeId> {
         let mut nodes = Vec::new();
-        for replica in self.groups.get(&group).into_iter().flat_map(|group| group.replicas()) {
-            if !nodes.contains(&replica.node()) {
-                nodes.push(replica.node());
-            }
-        }
+        self.groups.get(&group).into_iter().for_each(|group| group.list_nodes(&mut nodes));
         nodes
     }
 
