@@ -92,7 +92,7 @@ impl LifetimeCheck {
         else {
             return Some(request);
         };
-        if !steps.has(Traits::RARE) {
+        if !steps.has(Traits::TIMED | Traits::SCRIPT) {
             return Some(request);
         }
         let steps: Vec<_> = steps.iter().filter(|it| it.is_rare()).map(|it| it.to_step()).collect();

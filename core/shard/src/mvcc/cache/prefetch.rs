@@ -53,7 +53,8 @@ impl<'a> Prefetch<'a> {
             ToShardRef::Resolve(it) => return self.add_intent(leader, &it.attempt),
             _ => return,
         };
-        let (cache, uses_fields, mut last) = (&leader.cache, steps.has(Traits::FIELDS), None);
+        let (cache, uses_fields, mut last) =
+            (&leader.cache, steps.has(Traits::FIELDS | Traits::RARE), None);
         for step in steps {
             // Keys in one slot with one length are nearly always the same, and a wrong guess does no harm.
             let looks = Some((step.slot(), step.key().len()));

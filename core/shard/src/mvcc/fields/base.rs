@@ -108,11 +108,24 @@ impl Base {
         PairsRef { count, packed: &packed }.to_pairs()
     }
 
+    /// Places are hashes, so a field lies near its share of the index. A search from there reads a line or
+    /// two of memory, and at worst takes twice the steps of one from the middle.
     fn find(&self, key: &FieldKey) -> Result<usize, usize> {
-        self.index.binary_search_by(|&field| self.order(field, key))
+        let guess = (key.place.min(FieldKey::END) * self.len() as u64 / FieldKey::END) as usize;
+        let is_before = |nth: usize| self.order(self.index[nth], key).is_lt();
+        let (mut low, mut high, mut stride) = (guess, guess, 4);
+        while low > 0 && !is_before(low - 1) {
+            (low, high, stride) = (low.saturating_sub(stride), low - 1, 2 * stride);
+        }
+        while high < self.len() && is_before(high) {
+            (low, high, stride) = (high + 1, (high + stride).min(self.len()), 2 * stride);
+        }
+        let nth = low + self.index[low..high].partition_point(|&it| self.order(it, key).is_lt());
+        let is_found = self.index.get(nth).is_some_and(|&it| self.order(it, key).is_eq());
+        if is_found { Ok(nth) } else { Err(nth) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn order(&self, field: (u32, u32), key: &FieldKey) -> Ordering {
         u64::from(field.0).cmp(&key.place).then_with(|| self.entry(field).1.cmp(&key.name))
     }
@@ -139,6 +152,31 @@ fn next_changed<'a>(
         }
         if let Some(value) = value {
             return Some((key.place, &key.name, value));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_is_found_however_the_places_are_spread() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let spreads =
+            [(0, FieldKey::END), (0, 3), (FieldKey::END - 3, FieldKey::END), (1 << 31, 3 << 30)];
+        for (size, (least, end)) in
+            [0, 1, 2, 9, 300].into_iter().flat_map(|it| spreads.map(|spread| (it, spread)))
+        {
+            let mut key =
+                |_| FieldKey { place: random.u64(least..end), name: random.i64(..).into() };
+            let (mut keys, others) =
+                (Vec::from_iter((0..size).map(&mut key)), Vec::from_iter((0..50).map(key)));
+            keys.sort();
+            let base = Base::of(keys.iter().map(|it| (it.place, &*it.name, &[][..])), size, 0);
+            for key in keys.iter().chain(&others).chain(&[0, FieldKey::END].map(FieldKey::at)) {
+                assert_eq!(base.find(key), keys.binary_search(key));
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::{BitOr, BitOrAssign};
 
 use super::record::{self, StepRef, code};
-use crate::step::Op;
+use crate::step::{Op, ReadOp, WriteOp};
 
 /// A set of things that a step may be or do, so that one test can skip all that rare steps need.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -36,6 +36,9 @@ impl Traits {
     pub const SCRIPT: Traits = Traits(1 << 10);
     /// It is an [`Op::Reserve`].
     pub const RESERVE: Traits = Traits(1 << 11);
+
+    /// It tells a key's expiry time, or is a write that may give a key one.
+    pub const TIMED: Traits = Traits(1 << 12);
 
     /// The traits of both, for constants.
     pub const fn with(self, other: Traits) -> Traits {
@@ -152,6 +155,9 @@ impl Summary {
             Op::Keyspace(_) => Traits::KEYSPACE,
             Op::Script(_) => Traits::SCRIPT,
             Op::Reserve(_) => Traits::RESERVE,
+            Op::ReadOp(ReadOp::Expiry) => Traits::TIMED,
+            Op::WriteOp { edit, .. } => Traits::TIMED
+                .only_if(matches!(**edit, WriteOp::Store { .. } | WriteOp::Expire { .. })),
             _ => Traits::NONE,
         };
         let traits = (kind | Traits::RARE)
