@@ -50,6 +50,8 @@ pub struct Plan {
     /// The time from which [lifetimes] count if there is no read phase, and whether any does.
     pub origin: Option<UnixMillis>,
     pub has_lifetime: bool,
+    /// Whether the reply to a `TTL` may count from that time too, because whoever starts it will move that.
+    pub may_date_reply: bool,
 }
 
 /// An operation that a plan can take. The common ones are borrowed from their command's words.
@@ -131,8 +133,20 @@ impl Plan {
     #[inline(always)]
     pub fn is_bare(&self) -> bool {
         // Every field is named, so that a new one cannot be overlooked.
-        matches!(self, Plan { read_phase: None, long_key: None, flat, steps, position: _, key_bytes: _, comparisons: _, room: _, origin: _, has_lifetime: _ }
-            if flat.memory() == 0 && steps.capacity() == 0)
+        let Plan {
+            read_phase,
+            long_key,
+            flat,
+            steps,
+            position: _,
+            key_bytes: _,
+            comparisons: _,
+            room: _,
+            origin: _,
+            has_lifetime: _,
+            may_date_reply: _,
+        } = self;
+        flat.memory() == 0 && steps.capacity() == 0 && read_phase.is_none() && long_key.is_none()
     }
 
     /// Says that so many steps will each have a copy of this key. If those would get the request

@@ -96,8 +96,12 @@ impl Unit {
         })
     }
 
-    fn origin(self, plan: &Plan) -> Result<UnixMillis> {
-        if self.from_now { Ok(plan.now()?[1]) } else { Ok(0) }
+    fn origin(self, plan: &mut Plan) -> Result<UnixMillis> {
+        match self.from_now {
+            true if plan.may_date_reply => plan.origin_of_lifetime(),
+            true => Ok(plan.now()?[1]),
+            false => Ok(0),
+        }
     }
 }
 

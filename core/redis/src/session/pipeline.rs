@@ -382,6 +382,7 @@ impl Pipeline {
         let mut request =
             own.unwrap_or_else(|| entry.request_of(self.steps.get(entry.place).to_steps()));
         client.postpone(&mut request, entry.rare().origin);
+        entry.date_reply(client.time);
         match entry.start_scripts() {
             Some(true) => return Request::ScriptTime { work: 0 },
             Some(false) => {}

@@ -69,6 +69,7 @@ impl Session {
         } else if !self.client.block.is_in_use() {
             let mut plan = Plan::default();
             (plan.room, plan.origin) = (self.client.room_for_steps, self.client.time);
+            plan.may_date_reply = true;
             while self.queue_next(end, &mut plan).is_some() && self.may_go_on(end) {}
         }
     }

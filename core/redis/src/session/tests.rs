@@ -583,3 +583,17 @@ fn an_overloaded_connection_keeps_many_in_flight_when_round_trips_grow_long() {
     }
     assert!(served > 1500, "{served} were served in the last second");
 }
+
+#[test]
+fn a_queued_ttl_asks_for_no_time_and_counts_from_when_it_starts() {
+    let mut session = Session::new(1);
+    session.receive(b"PTTL a\r\nPTTL a\r\nPEXPIRETIME a\r\nPTTL b\r\n", NOW);
+    for (time, count) in [(1000, 1), (1400, 3)] {
+        session.set_time(Some(time));
+        let Some((id, Call::Request(_))) = session.poll(NOW) else { panic!() };
+        assert_eq!(session.poll(NOW), None);
+        let outputs = vec![Output::Integer(5000); count].into();
+        session.respond(id, Response::Answer(Answer::Snapshot { at: Default::default(), outputs }));
+    }
+    assert_eq!(session.output(), b":4000\r\n:3600\r\n:5000\r\n:3600\r\n");
+}

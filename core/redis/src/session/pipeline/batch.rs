@@ -276,7 +276,9 @@ impl Pipeline {
         let commands = || self.plain_entries().take(count);
         let bytes = commands().map(|entry| self.steps.of(entry).as_bytes().len()).sum();
         let mut steps = Steps::with_capacity(bytes);
-        for entry in commands() {
+        for sequence in self.plain.iter().take(count) {
+            let entry = &mut self.entries[sequence.wrapping_sub(self.first) as usize];
+            entry.date_reply(client.time);
             let origin = entry.rare.as_ref().and_then(|rare| rare.origin);
             match origin.zip(client.time).map_or(0, |(origin, time)| time - origin) {
                 0 => steps.append(self.steps.of(entry)),

@@ -13,6 +13,7 @@ use crate::{
     api::Sequence,
     client::{Awaited, read_modify_write::ReadModifyWrite},
     limits::IDLE_BUFFER_BYTES,
+    reply::ReplyFormat,
 };
 
 /// A request with more steps than this is kept as it is, and not copied.
@@ -113,6 +114,17 @@ impl Entry {
         match self.is_write {
             true => Request::Write { steps, idempotency_key: None },
             false => Request::Read(steps),
+        }
+    }
+
+    /// It is about to start at this time. If it is a `TTL` that was compiled with an earlier one, it counts from this.
+    #[inline]
+    pub fn date_reply(&mut self, time: Option<UnixMillis>) {
+        if self.rare.as_ref().is_some_and(|rare| rare.origin.is_some())
+            && let Some(Awaited::Single(ReplyFormat::Expiry { origin, .. })) = &mut self.awaited
+        {
+            // mutant: ttl_counts_from_start
+            *origin = time.unwrap_or(*origin);
         }
     }
 
