@@ -73,6 +73,8 @@ pub struct Fetch {
     pub unfinished: BTreeMap<GroupId, u32>,
     /// When the round in flight began, and how many shards it asks for further pieces.
     round: (Instant, usize),
+    /// When nearly all of them had answered.
+    nearly_all_at: Option<Instant>,
     /// How many bytes it has brought.
     round_bytes: usize,
     /// How long a round takes that brings next to nothing. Every round repeats the shards' scans.
@@ -99,6 +101,7 @@ impl Fetch {
             number,
             unfinished,
             round,
+            nearly_all_at: None,
             round_bytes,
             scan_time,
             has_progressed,
@@ -108,10 +111,16 @@ impl Fetch {
 
     pub fn begin_round(&mut self, now: Instant) {
         (self.round, self.round_bytes) = ((now, self.unfinished.len()), 0);
+        self.nearly_all_at = None;
     }
 
+    pub fn note_nearly_all(&mut self, now: Instant) {
+        self.nearly_all_at.get_or_insert(now);
+    }
+
+    /// How long the round took, but for its last few shards.
     pub fn round_time(&self, now: Instant) -> Duration {
-        now - self.round.0
+        self.nearly_all_at.unwrap_or(now) - self.round.0
     }
 
     /// Whether it is asking for further pieces.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     Instant, Threshold, coverage,
-    history::{Cursor, Partition, Position},
+    history::{Cursor, Partition},
 };
 
 pub use self::merger::{Merger, Pace, first_share, prompt_round};
@@ -53,10 +53,15 @@ impl Mergers {
         self.all.push((merger, now));
     }
 
-    /// See [`Merger::text_bytes_at`].
-    pub fn text_bytes_at(&self, cursor: Cursor, partition: Partition, position: Position) -> usize {
-        let found = self.all.iter().find(|(it, _)| it.is_at(cursor, partition));
-        found.map_or(0, |(it, _)| it.text_bytes_at(position))
+    /// The merger that is at this cursor, which stays where it is.
+    pub fn find(
+        &mut self,
+        cursor: Cursor,
+        partition: Partition,
+        shards: u16,
+    ) -> Option<&mut Merger> {
+        let mut all = self.all.iter_mut().map(|(it, _)| it);
+        all.find(|it| it.is_at(cursor, partition) && it.shards() == shards)
     }
 
     /// How much of `room` a merger that has been taken out may fill.

@@ -47,6 +47,7 @@ pub fn prompt_round(shards: u16) -> Duration {
 /// How a round went, and how large the window may become.
 #[derive(Clone, Copy)]
 pub struct Pace {
+    /// Until nearly all of the shards had answered. The last few say nothing of the links.
     pub took: Duration,
     pub max_window: usize,
 }
@@ -65,8 +66,12 @@ pub struct Merger {
     window: usize,
     /// No stream ends before this.
     horizon: Position,
-    /// All that the shards have said of their history, combined. It is `None` until each has been scanned.
-    known: Option<(HistoryStatus, Fingerprints)>,
+    /// All that the shards have said of their history, combined.
+    status: Option<HistoryStatus>,
+    /// It is `None` until every stream has begun.
+    pasts: Option<Fingerprints>,
+    /// How many bytes have come in this round, and whether any shard had more.
+    round: (usize, bool),
 }
 
 #[derive(Default, Clone)]
@@ -82,6 +87,9 @@ struct Stream {
     last_run: (usize, u64),
     /// Those that cover the stream.
     epochs: Vec<Epoch>,
+    /// Whether it has had a run, and whether it has been asked for one since its last.
+    is_begun: bool,
+    is_awaited: bool,
 }
 
 /// A shard's report does not follow from its earlier ones.
@@ -99,7 +107,9 @@ impl Merger {
             held: 0,
             window: 0,
             horizon: cursor.after,
-            known: None,
+            status: None,
+            pasts: None,
+            round: (0, false),
         }
     }
 
@@ -143,101 +153,106 @@ impl Merger {
         !self.large.is_empty()
     }
 
-    pub fn known(&self) -> Option<&(HistoryStatus, Fingerprints)> {
-        self.known.as_ref()
+    pub fn status(&self) -> Option<HistoryStatus> {
+        self.status
     }
 
-    /// The scans that it needs in order to go on. If `asks_all`, no shard that has room is spared.
-    pub fn scans(&self, asks_all: bool) -> Queries {
-        let after = self.cursor.after;
-        let is_dry = |stream: &&Stream| stream.through <= after;
-        let rates: f64 = self.streams.iter().map(|it| it.rate(self.partition)).sum();
+    pub fn pasts(&self) -> Option<&Fingerprints> {
+        self.pasts.as_ref()
+    }
+
+    /// The scans that it needs in order to go on, and whether it has cause to expect a large record.
+    /// If `asks_all`, no shard that has room is spared.
+    pub fn scans(&mut self, asks_all: bool) -> (Queries, bool) {
+        let (after, partition, has_grown) = (self.cursor.after, self.partition, self.has_grown());
+        let (window, shards) = (self.window(), self.shards());
+        let rates: f64 = self.streams.iter().map(|it| it.rate(partition)).sum();
         let share = |stream: &Stream| {
-            let even = self.window() / self.streams.len();
-            if !self.has_grown() || rates == 0.0 {
-                return even;
+            // Its link may be slower than the others'.
+            if !has_grown || stream.is_awaited {
+                return first_share(shards, 0);
             }
             // A busy shard would otherwise run out long before the rest.
-            let earned = self.window as f64 * stream.rate(self.partition) / rates;
-            (even.midpoint(earned as usize)).clamp(LEAST_SHARE.get(), MAX_RUN_BYTES)
+            let earned = window as f64 * stream.rate(partition) / rates.max(f64::MIN_POSITIVE);
+            let even = window / usize::from(shards);
+            even.midpoint(earned as usize).clamp(LEAST_SHARE.get(), MAX_RUN_BYTES)
         };
+        let dry = || self.streams.iter().filter(|it| it.through <= after);
         // A large record may come in pieces, or twice, so nothing else is fetched beside it.
-        let is_blocked = self.streams.iter().filter(is_dry).any(|it| it.next_bytes > share(it));
-        let span = self.streams.iter().filter(is_dry).map(|it| it.last_run.1).min();
-        let soon = Timestamp(after.at.0.saturating_add(span.unwrap_or_default() / 2));
+        let is_blocked = dry().any(|it| it.next_bytes > share(it));
+        let is_doubtful = !has_grown || dry().any(|it| it.is_awaited);
+        let span = dry().map(|it| it.last_run.1).min().unwrap_or_default();
+        let soon = Timestamp(after.at.0.saturating_add(span / 2));
 
-        let scan = |(shard, stream): (u16, &Stream)| {
+        let scan = |(shard, stream): (u16, &mut Stream)| {
             let room = share(stream).saturating_sub(stream.unmerged().len());
             let is_due = !is_blocked && (asks_all || stream.through.at <= soon);
-            let selection = match is_dry(&stream) {
-                true => Selection::Partition(self.partition),
+            let selection = match stream.through <= after {
+                true => Selection::Partition(partition),
                 false if is_due && room >= stream.next_bytes.max(share(stream) / 4) => {
                     coverage::reached("feed: a shard is asked ahead of its consumer");
-                    Selection::Ahead(self.partition)
+                    Selection::Ahead(partition)
                 }
                 false => return None,
             };
+            stream.is_awaited = true;
             let max_bytes = room as u32;
             Some((GroupId(shard), ShardQuery::Scan { after: stream.through, selection, max_bytes }))
         };
-        (0..).zip(&self.streams).filter_map(scan).collect()
+        ((0..).zip(&mut self.streams).filter_map(scan).collect(), is_blocked || is_doubtful)
     }
 
-    /// Takes the reports of all the shards that were `asked`, whether or not it was this merger that asked.
+    /// Takes a shard's report as it comes, whether or not it was this merger that asked.
     pub fn receive(
         &mut self,
-        asked: &Queries,
-        reports: Vec<ShardReport>,
-        pace: Pace,
+        shard: GroupId,
+        query: &ShardQuery,
+        report: ShardReport,
     ) -> Result<(), Diverged> {
-        let earlier = self.known.as_ref().map(|(status, _)| *status);
-        let status = reports.iter().map(|it| it.status).chain(earlier).reduce(HistoryStatus::and);
-        let (mut scanned, mut has_more) = (0, false);
-        for ((shard, query), report) in asked.iter().zip(reports) {
-            let stream = &mut self.streams[usize::from(shard.0)];
-            // mutant: stream_goes_on_from_its_end
-            if !matches!(query, ShardQuery::Scan { after, .. } if *after == stream.through) {
-                continue;
-            }
-            stream.extend_epochs(report.epochs, self.cursor.after.at)?;
-            let run = match report.result {
-                QueryResult::Run(run) => run,
-                QueryResult::Records { records, through }
-                | QueryResult::Abridged { records, through, .. } => {
-                    self.large.extend(records.into_iter().map(|record| record.part));
-                    Run { through, ..Run::default() }
-                }
-                // History is off there, as its status says.
-                _ => Run::default(),
-            };
-            let was_empty = stream.unmerged().is_empty();
-            (scanned, has_more) = (scanned + 1, has_more || run.next_bytes > 0);
-            self.held -= stream.records.len();
-            stream.extend(run);
-            self.held += stream.records.len();
-            if was_empty && let Some(front) = stream.front().map_err(|_| Diverged)? {
-                self.fronts.push(Reverse((front, shard.0)));
-            }
+        self.status = Some(self.status.map_or(report.status, |it| it.and(report.status)));
+        let stream = &mut self.streams[usize::from(shard.0)];
+        // mutant: stream_goes_on_from_its_end
+        if !matches!(query, ShardQuery::Scan { after, .. } if *after == stream.through) {
+            return Ok(());
         }
-        if earlier.is_none() && scanned < self.streams.len() {
-            return Err(Diverged);
+        let run = match report.result {
+            QueryResult::Run(run) => run,
+            QueryResult::Records { records, through }
+            | QueryResult::Abridged { records, through, .. } => {
+                self.large.extend(records.into_iter().map(|record| record.part));
+                Run { through, ..Run::default() }
+            }
+            _ => return Ok(()),
+        };
+        stream.extend_epochs(report.epochs, self.cursor.after.at)?;
+        self.round = (self.round.0 + run.records.len(), self.round.1 || run.next_bytes > 0);
+        let was_empty = stream.unmerged().is_empty();
+        self.held -= stream.records.len();
+        stream.extend(run);
+        self.held += stream.records.len();
+        if was_empty && let Some(front) = stream.front().map_err(|_| Diverged)? {
+            self.fronts.push(Reverse((front, shard.0)));
         }
-        // mutant: feed_lowest_shard
-        self.horizon = self.streams.iter().map(|it| it.through).min().unwrap_or(self.horizon);
-        let pasts = Fingerprints::new(self.streams.iter().map(|it| &it.epochs[..]));
-        self.known = status.map(|status| (status, pasts));
-        self.resize_window(has_more, pace);
         Ok(())
     }
 
-    fn resize_window(&mut self, has_more: bool, Pace { took, max_window }: Pace) {
-        let prompt = prompt_round(self.shards());
+    /// Lets its pages go as far as its streams now do. Returns how many bytes have come since the last call.
+    pub fn end_round(&mut self, Pace { took, max_window }: Pace) -> usize {
+        // mutant: feed_lowest_shard
+        self.horizon = self.streams.iter().map(|it| it.through).min().unwrap_or(self.horizon);
+        let is_whole = self.streams.iter().all(|it| it.is_begun);
+        self.pasts =
+            is_whole.then(|| Fingerprints::new(self.streams.iter().map(|it| &it.epochs[..])));
+
+        let ((bytes, has_more), prompt) =
+            (std::mem::take(&mut self.round), prompt_round(self.shards()));
         if took > 2 * prompt {
             self.window /= 2;
         } else if has_more && took <= prompt {
             self.window = self.window() * GROWTH;
         }
         self.window = self.window.min(max_window).min(MAX_RUN_BYTES * self.streams.len());
+        bytes
     }
 
     /// The length as text of what it has of the transaction at this position, if that comes next.
@@ -281,7 +296,7 @@ impl Merger {
             transactions.drain(..transactions.iter().take_while(|it| it.time < time).count());
         }
         let not_before = self.cursor.not_before.filter(|_| transactions.is_empty());
-        let pasts = self.known.as_ref().map(|(_, pasts)| pasts.clone()).unwrap_or_default();
+        let pasts = self.pasts.clone().unwrap_or_default();
         self.cursor = Cursor { after: end, past: pasts.at(end.at), not_before, ..self.cursor };
         let head = head.map(|head| Position::end_of(head).max(end));
         Ok(FeedPage { transactions, next: self.cursor, head, pasts })
@@ -321,6 +336,7 @@ impl Stream {
             rest => Blob::new(&[rest, &records].concat()),
         };
         (self.merged, self.through, self.next_bytes) = (0, through, next_bytes as usize);
+        (self.is_begun, self.is_awaited) = (true, false);
     }
 
     /// Takes the epochs from the stream's end on, and forgets those from before `first`.

@@ -3,7 +3,8 @@
 use tallyport_model::{
     Blob, ClusterId, Timestamp, codec,
     history::{
-        Epoch, HistoryStatus, KeyChanges, QueryResult, Run, ShardQuery, ShardReport, Transaction,
+        Epoch, HistoryStatus, KeyChanges, Position, QueryResult, Run, ShardQuery, ShardReport,
+        Transaction,
     },
 };
 
@@ -69,8 +70,16 @@ impl Shards {
     }
 
     fn fill(&mut self, merger: &mut Merger) -> Result<(), merger::Diverged> {
-        let asked = merger.scans(false);
-        merger.receive(&asked, self.answer(&asked), PACE)
+        let (asked, _) = merger.scans(false);
+        self.deliver(&asked, merger)
+    }
+
+    fn deliver(&mut self, asked: &Queries, merger: &mut Merger) -> Result<(), merger::Diverged> {
+        for ((&shard, query), report) in asked.iter().zip(self.answer(asked)) {
+            merger.receive(shard, query, report)?;
+        }
+        merger.end_round(PACE);
+        Ok(())
     }
 
     /// Checks that the merger gives so many whole transactions in order, and returns how many pages it took.
@@ -100,8 +109,8 @@ fn each_record_is_sent_once_and_most_pages_need_few_shards_though_one_is_far_bus
 #[test]
 fn reports_that_come_twice_repeat_nothing() {
     let (mut shards, mut merger) = (Shards::new(4, 5000), Merger::new(start(), WHOLE, 4));
-    let asked = merger.scans(false);
-    (0..2).for_each(|_| assert!(merger.receive(&asked, shards.answer(&asked), PACE).is_ok()));
+    let (asked, _) = merger.scans(false);
+    (0..2).for_each(|_| assert!(shards.deliver(&asked, &mut merger).is_ok()));
     shards.read(&mut merger, 5000);
 }
 

@@ -40,6 +40,9 @@ use crate::{
 /// A request about history holds more memory than this in records only while it has its permit.
 const FEW_RECORD_BYTES: usize = 64 << 10;
 
+/// Fewer shards than this fraction of all may be late through their own fault, and not for the size of a page.
+const STRAGGLER_DIVISOR: usize = 16;
+
 /// One or more rounds, each of which sends a control request to some shards and awaits them all.
 pub struct Broadcast {
     purpose: Purpose,
@@ -351,6 +354,8 @@ impl Broadcast {
         } else if let Purpose::History(task, _, fetch) = &self.purpose
             && task.scans_feed()
             && awaits_reply
+            // mutant: stragglers_keep_window
+            && self.awaited.len() > usize::from(self.shards) / STRAGGLER_DIVISOR
         {
             download.note_missed_whole(fetch, now);
         }
@@ -368,8 +373,14 @@ impl Broadcast {
         if matches!((&self.purpose, &*response), (Purpose::Read { .. }, ControlResponse::Lost)) {
             return Some(Progress::Done(Answer::SnapshotLost));
         }
-        if let Purpose::History(_, queries, fetch) = &mut self.purpose {
+        if let Purpose::History(task, queries, fetch) = &mut self.purpose {
             fetch.unfinished.remove(&shard);
+            if self.awaited.len() <= queries.len() / STRAGGLER_DIVISOR {
+                fetch.note_nearly_all(now);
+            }
+            if let ControlResponse::History(report) = &mut *response {
+                task.keep_run((shard, &queries[&shard]), report, context);
+            }
             if let ControlResponse::History(report) = &mut *response
                 && let QueryResult::Piece(piece) = &report.result
             {

@@ -62,7 +62,8 @@ enum Round {
     Seek(Start, Partition),
     /// A page of the feed waits for its permit, and no shard has been asked.
     Turn(Reader),
-    Scan(Reader),
+    /// With whether its merger has cause to expect a large record.
+    Scan(Reader, bool),
     /// This shard walks its records of the key, after those that have held the key since.
     Walk(KeyQuery, GroupId, lineage::Walks),
     Gather(Box<Gather>),
@@ -118,7 +119,9 @@ impl HistoryTask {
     /// and the page before it ends within a timestamp.
     pub fn may_be_large(&self) -> bool {
         match self.round {
-            Round::Scan(Reader { cursor, .. }) => cursor.after != Position::end_of(cursor.after.at),
+            Round::Scan(Reader { cursor, .. }, is_expected) => {
+                is_expected && cursor.after != Position::end_of(cursor.after.at)
+            }
             Round::Gather(_) => true,
             _ => false,
         }
@@ -186,7 +189,7 @@ impl HistoryTask {
         clock.observe(status.clock);
         match self.round {
             Round::Turn(reader) => return self.take_turn(reader, context, clock.now()),
-            Round::Scan(reader) => {
+            Round::Scan(reader, _) => {
                 return self.end_scan(reader, (asked, reports), took, context, clock.now());
             }
             _ => {}
@@ -214,7 +217,7 @@ impl HistoryTask {
                     None => Next::Answer(HistoryAnswer::TooOld),
                 }
             }
-            Round::Turn(_) | Round::Scan(_) => unreachable!("these have been dealt with"),
+            Round::Turn(_) | Round::Scan(..) => unreachable!("these have been dealt with"),
             Round::Walk(query, shard, mut walks) => {
                 let earlier = walks.add(&query, results.next().unwrap_or(QueryResult::None));
                 if let Some((earlier, split)) = earlier.zip(self.slots.origin(shard)) {
@@ -250,8 +253,10 @@ impl HistoryTask {
             // The page is halved instead.
             Round::Gather(gather) if gather.cursors.len() > 1 => (held(gather), room / 8),
             Round::Gather(gather) => (held(gather), room),
-            Round::Scan(it) => {
-                (context.mergers.text_bytes_at(it.cursor, it.partition, position), room)
+            Round::Scan(it, _) => {
+                let merger =
+                    context.mergers.find(it.cursor, it.partition, self.slots.shard_count());
+                (merger.map_or(0, |it| it.text_bytes_at(position)), room)
             }
             _ => (0, room),
         };

@@ -52,8 +52,8 @@ impl HistoryTask {
             coverage::reached("feed: a page needs no shard");
             return self.serve(reader, merger, None, context, now);
         }
-        let mut queries =
-            if merger.has_page() { Queries::new() } else { merger.scans(reader.wants_head()) };
+        let (mut queries, expects_large) =
+            if merger.has_page() { Default::default() } else { merger.scans(reader.wants_head()) };
         // Any shard may have the head. A page that is ready waits for one shard, so that a worker does
         // other work between two pages.
         let any = GroupId((reader.cursor.after.at.0 % u64::from(shards)) as u16);
@@ -62,8 +62,27 @@ impl HistoryTask {
             queries.entry(shard).or_insert(ShardQuery::Status);
         }
         context.mergers.keep(merger, context.tuning.feed_bytes, now);
-        self.round = Round::Scan(reader);
+        self.round = Round::Scan(reader, expects_large);
         Next::Ask(queries)
+    }
+
+    /// Moves an ordinary run from a shard's report to its merger. It is then kept even if this request
+    /// waits in vain for some other shard.
+    pub fn keep_run(
+        &self,
+        (shard, query): (GroupId, &ShardQuery),
+        report: &mut ShardReport,
+        context: &mut TaskContext,
+    ) {
+        let (shards, mergers) = (self.slots.shard_count(), &mut context.mergers);
+        if let (Round::Scan(reader, _), QueryResult::Run(_)) = (&self.round, &report.result)
+            && let Some(merger) = mergers.find(reader.cursor, reader.partition, shards)
+        {
+            let rest = ShardReport { result: QueryResult::None, epochs: Vec::new(), ..*report };
+            if merger.receive(shard, query, std::mem::replace(report, rest)).is_err() {
+                mergers.take(reader.cursor, reader.partition, shards);
+            }
+        }
     }
 
     pub(super) fn end_scan(
@@ -74,29 +93,22 @@ impl HistoryTask {
         context: &mut TaskContext,
         now: Instant,
     ) -> Next {
-        let (shards, download) = (self.slots.shard_count(), &mut context.download);
-        let is_full = |report: &ShardReport| {
-            let half = first_share(shards, download.halvings()) / 2;
-            matches!(&report.result, QueryResult::Run(run) if run.records.len() >= half)
-        };
-        if took <= prompt_round(shards)
-            && 2 * reports.iter().filter(|it| is_full(it)).count() >= asked.len()
-        {
-            download.note_prompt_page();
-        }
-
+        let shards = self.slots.shard_count();
         let head = reports.iter().map(|it| it.head).max().filter(|_| reader.wants_head());
         let mut merger = context.mergers.take(reader.cursor, reader.partition, shards);
+        let mut reports = asked.iter().zip(reports);
+        if reports.any(|((&shard, query), report)| merger.receive(shard, query, report).is_err()) {
+            return self.take_turn(reader, context, now);
+        }
         let leaders = BTreeSet::from_iter(self.slots.shards().map(|it| context.routes.leader(it)));
         let room = context.mergers.share_of(context.tuning.feed_bytes);
-        let pace = Pace { took, max_window: room.min(WINDOW_BYTES_PER_NODE * leaders.len()) };
-        match merger.receive(asked, reports, pace) {
-            Ok(()) => self.serve(reader, merger, head, context, now),
-            Err(_) => {
-                coverage::reached("feed: a merger begins again");
-                self.take_turn(reader, context, now)
-            }
+        let bytes = merger
+            .end_round(Pace { took, max_window: room.min(WINDOW_BYTES_PER_NODE * leaders.len()) });
+        let page_bytes = first_share(shards, context.download.halvings()) * usize::from(shards);
+        if took <= prompt_round(shards) && bytes >= page_bytes / 4 {
+            context.download.note_prompt_page();
         }
+        self.serve(reader, merger, head, context, now)
     }
 
     /// Makes a page, unless the reader's cursor is no good. Only then is the merger kept.
@@ -108,11 +120,14 @@ impl HistoryTask {
         context: &mut TaskContext,
         now: Instant,
     ) -> Next {
-        let Some((status, pasts)) = merger.known() else { return Next::Fail };
-        let status = *status;
-        if status.retain_seconds == 0 {
+        if merger.status().is_some_and(|it| it.retain_seconds == 0) {
             return Next::Answer(HistoryAnswer::Off);
-        } else if status.is_interrupted {
+        }
+        let Some((status, pasts)) = merger.status().zip(merger.pasts()) else {
+            coverage::reached("feed: a merger begins again");
+            return self.take_turn(Reader { cursor, partition, start }, context, now);
+        };
+        if status.is_interrupted {
             return Next::Answer(HistoryAnswer::Interrupted);
         } else if is_foreign(cursor, context.routes.cluster(), status, pasts) {
             return Next::Answer(HistoryAnswer::Foreign);
