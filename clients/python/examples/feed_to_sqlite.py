@@ -50,7 +50,8 @@ def load(client, database, follow):
     (cursor,) = database.execute("SELECT max(cursor) FROM position").fetchone()
     end = None
     while True:
-        cursor, lines, head = client.insist("CHANGES", *(["AFTER", cursor] if cursor else []))
+        options = (["AFTER", cursor] if cursor else []) + (["NOHEAD"] if end else [])
+        cursor, lines, head = client.insist("CHANGES", *options)
         with database:
             for line in lines:
                 store(database, json.loads(line))

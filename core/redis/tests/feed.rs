@@ -34,7 +34,7 @@ fn transaction(second: u64) -> Transaction {
 }
 
 /// A page covers a second at most.
-fn page(start: Start, now: Instant) -> Answer {
+fn page(start: Start, shards: u16, now: Instant) -> Answer {
     let from = match start {
         Start::Onward(cursor) | Start::After(cursor) => cursor.after.at.0,
         Start::Now => now.0,
@@ -42,13 +42,27 @@ fn page(start: Start, now: Instant) -> Answer {
     };
     let to = now.0.min(from + SECOND);
     let transactions = (from / SECOND + 1..=to / SECOND).map(transaction).collect();
-    let (next, head, pasts) = (cursor(to), Some(cursor(now.0).after), Default::default());
-    Answer::History(Box::new(HistoryAnswer::Changes(FeedPage { transactions, next, head, pasts })))
+    let (next, head, pasts) = (
+        cursor(to),
+        Some(cursor(now.0).after).filter(|_| !matches!(start, Start::Onward(_))),
+        Default::default(),
+    );
+    Answer::History(Box::new(HistoryAnswer::Changes(FeedPage {
+        transactions,
+        shards,
+        next,
+        head,
+        pasts,
+    })))
 }
 
 /// Sends a command at second 100, to a cluster that fails at second 200. Returns the reply, how
 /// many milliseconds it took, and how many pages.
 fn ask(command: &str, consumers: usize) -> (String, u128, usize) {
+    ask_shards(command, consumers, 1)
+}
+
+fn ask_shards(command: &str, consumers: usize, shards: u16) -> (String, u128, usize) {
     let began = Instant(100 * SECOND);
     let (mut session, mut now, mut pages) = (Session::new(1), began, 0);
     session.receive(format!("{command}\r\n").as_bytes(), now);
@@ -60,7 +74,8 @@ fn ask(command: &str, consumers: usize) -> (String, u128, usize) {
             };
             let Request::History(request) = *request else { panic!("{request:?}") };
             let HistoryRequest::Changes(start, _) = *request else { panic!("{request:?}") };
-            let answer = if now.0 < 200 * SECOND { page(start, now) } else { Answer::Unavailable };
+            let answer =
+                if now.0 < 200 * SECOND { page(start, shards, now) } else { Answer::Unavailable };
             session.respond(id, Response::Answer(answer));
             pages += 1;
         }
@@ -90,6 +105,23 @@ fn consumers_that_wait_share_a_rate_of_looks() {
         assert!(reply.contains("key:110"), "{reply}");
         assert!((10_000..=10_000 + pause).contains(&millis), "{millis}");
         assert!(pages as u128 <= 10_000 / pause + 40, "{pages}");
+    }
+}
+
+#[test]
+fn a_consumer_looks_less_often_at_thousands_of_shards() {
+    let (reply, millis, pages) = ask_shards("CHANGES NOW MATCH key:110 BLOCK 0", 1, 4000);
+    assert!(reply.contains("key:110") && millis <= 10_200 && pages <= 51, "{millis}, {pages}");
+}
+
+#[test]
+fn a_reply_has_a_head_unless_it_is_told_not_to() {
+    let (start, head) = (cursor(SECOND).to_text(), cursor(100 * SECOND).to_text());
+    for options in ["", "MATCH key:40 BLOCK 0"] {
+        let (reply, millis, _) = ask(&format!("CHANGES AFTER {start} {options} NOHEAD"), 1);
+        assert!(reply.contains("key:") && reply.ends_with(" $-1 ") && millis == 0, "{reply}");
+        let (reply, ..) = ask(&format!("CHANGES AFTER {start} {options}"), 1);
+        assert!(reply.rsplit(' ').nth(1).unwrap().starts_with(&head[..32]), "{reply}");
     }
 }
 

@@ -24,7 +24,7 @@ use crate::{
 
 /// The least and the most time from one look for the head to the next, for a consumer that has caught up.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// Between those bounds, it is as long as so many looks take.
 const LOOKS_PER_PAUSE: u32 = 10;
 /// How many transactions of a key's history one request asks for.

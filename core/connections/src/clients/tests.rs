@@ -433,8 +433,13 @@ fn large_page() -> Response {
     let (position, keys) = (Position::default(), (10..50).map(write).collect());
     let transactions = vec![Transaction { position, time: 0, receipt: None, keys }];
     let next = Cursor::new(ClusterId(1), position);
-    let page =
-        FeedPage { transactions, next, head: Some(position), pasts: Fingerprints::default() };
+    let page = FeedPage {
+        transactions,
+        shards: 1,
+        next,
+        head: Some(position),
+        pasts: Fingerprints::default(),
+    };
     Response::Answer(Answer::History(Box::new(HistoryAnswer::Changes(page))))
 }
 

@@ -299,7 +299,7 @@ impl Merger {
         let pasts = self.pasts.clone().unwrap_or_default();
         self.cursor = Cursor { after: end, past: pasts.at(end.at), not_before, ..self.cursor };
         let head = head.map(|head| Position::end_of(head).max(end));
-        Ok(FeedPage { transactions, next: self.cursor, head, pasts })
+        Ok(FeedPage { transactions, next: self.cursor, head, pasts, shards: self.shards() })
     }
 }
 

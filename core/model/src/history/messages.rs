@@ -99,6 +99,8 @@ pub struct FeedPage {
     pub head: Option<Position>,
     /// For the cursors of the transactions.
     pub pasts: Fingerprints,
+    /// How many shards a look for the head asks.
+    pub shards: u16,
 }
 
 impl FeedPage {

@@ -30,6 +30,8 @@ const PAUSE_DIVISOR: u32 = 8;
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 /// It is at least this long for each consumer that waits on the node, since a look asks every shard.
 const PAUSE_PER_CONSUMER: Duration = Duration::from_millis(5);
+/// With more shards than this, that grows in proportion.
+const FEW_SHARDS: u32 = 100;
 
 /// A `CHANGES` that is unanswered.
 pub struct Consumer {
@@ -185,7 +187,8 @@ impl Consumer {
         consumers: usize,
         now: Instant,
     ) -> Option<Instant> {
-        let cursor = self.empty_page.as_ref()?.next;
+        let &FeedPage { next: cursor, shards, .. } = self.empty_page.as_ref()?;
+        let least = PAUSE_PER_CONSUMER * u32::from(shards).max(FEW_SHARDS) / FEW_SHARDS;
         let waited = now - *self.since.get_or_insert(now);
         self.timeout.take_if(|timeout| *timeout <= waited);
         let left = self.timeout.map_or(Duration::ZERO, |timeout| timeout - waited);
@@ -193,7 +196,7 @@ impl Consumer {
         let until = match self.state {
             State::Looking => return None,
             State::Behind => now,
-            State::CaughtUp => now + pause.max(PAUSE_PER_CONSUMER * consumers as u32).min(left),
+            State::CaughtUp => now + pause.max(least * consumers as u32).min(left),
             State::Asleep { until } => until,
         };
         if now < until && !left.is_zero() {
