@@ -76,6 +76,7 @@ pub struct Client {
     is_low_priority: bool,
     /// How many times in a row the current host has said `OVERLOADED`.
     refusals: u32,
+    has_dialled: bool,
 }
 
 struct Host {
@@ -163,6 +164,7 @@ impl Client {
             retry_budget: RetryBudget::default(),
             is_low_priority: false,
             refusals: 0,
+            has_dialled: false,
         }
     }
 
@@ -208,6 +210,11 @@ impl Client {
     fn disconnected(mut self) -> Client {
         self.hosts.iter_mut().for_each(|host| host.connection = None);
         self
+    }
+
+    /// The address of the node that last answered, or that is to be tried next.
+    pub fn host(&self) -> &str {
+        &self.hosts[self.current].address
     }
 
     /// Runs a transaction exactly once, however often it has to be sent.
@@ -395,6 +402,10 @@ impl Client {
             return self.hosts.extend(latest.into_iter().map(Host::new));
         }
         let next = &self.hosts[self.current].address;
+        // The list has only a few nodes of a large cluster, so a client's first host may be any other.
+        if !std::mem::replace(&mut self.has_dialled, true) && !latest.contains(next) {
+            latest.push(next.clone());
+        }
         self.current = latest.iter().position(|it| it == next).unwrap_or(0);
         self.hosts = latest.into_iter().map(Host::new).collect();
     }

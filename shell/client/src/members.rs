@@ -61,7 +61,7 @@ impl Members {
         Client::new(&self.0.seeds).sharing(&self.0.credentials).following(self.clone())
     }
 
-    /// As [`Members::client`], but it begins with this one of the [addresses](Members::addresses).
+    /// As [`Members::client`], but it begins with this node, which need not be among the [addresses](Members::addresses).
     pub fn client_at(&self, address: &str) -> Client {
         Client::new([address]).sharing(&self.0.credentials).following(self.clone())
     }

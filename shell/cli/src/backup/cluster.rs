@@ -29,10 +29,16 @@ use super::{
 /// How long a client resends by itself, before the command looks at its deadline.
 const RETRY_PERIOD: Duration = Duration::from_secs(2);
 
+/// A client that has had to leave its node is kept for this long, and then that node is tried again.
+const STRAY_LIFETIME: Duration = Duration::from_secs(60);
+
 /// Why a request has failed for good.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}; see `tallyport status`")]
 pub struct Unanswered(pub Error);
+
+/// A client, and when it was made.
+type Idle = (Client, Instant);
 
 pub struct Cluster {
     /// Every request names it, since another cluster may come to answer at the same addresses.
@@ -42,7 +48,7 @@ pub struct Cluster {
     /// Set if the nodes may use the backup's bucket.
     pub errands: Option<Errands>,
     /// By the node at which each began, unless that was the first host.
-    idle_clients: Mutex<BTreeMap<Option<String>, Vec<Client>>>,
+    idle_clients: Mutex<BTreeMap<Option<String>, Vec<Idle>>>,
     /// When any job last had an answer.
     answered_at: Mutex<Instant>,
     pace: Mutex<Pace>,
@@ -100,7 +106,10 @@ impl Cluster {
             matches!(control, ControlRequest::Restore(_, it) if it.names().next().is_some());
         response_of(
             shard,
-            self.send_until_answered(has_data.then_some(shard), |_| command.clone())?,
+            self.send_until_answered(
+                (has_data || self.errands.is_some()).then_some(shard),
+                |_| command.clone(),
+            )?,
         )
     }
 
@@ -168,7 +177,8 @@ impl Cluster {
     /// Sends a request to one shard at most once, and returns the response if one comes.
     pub fn notify(&self, shard: usize, control: ControlRequest) -> Option<ControlResponse> {
         let command = self.command(Some(GroupId(shard as u16)), &control);
-        let reply: Vec<u8> = self.with_client(None, |client| client.call(&command)).ok()?;
+        let node = self.errands.as_ref().and_then(|_| self.leader_of(shard));
+        let reply: Vec<u8> = self.with_client(node, |client| client.call(&command)).ok()?;
         decode_responses(&reply).ok()?.pop()
     }
 
@@ -219,16 +229,20 @@ impl Cluster {
         }
     }
 
-    /// A client that has had to leave its `node` stays where it has been answered.
+    /// Lends a client that begins at this node, or else at any.
     pub fn with_client<T>(&self, node: Option<String>, work: impl FnOnce(&mut Client) -> T) -> T {
         let idle_clients = || self.idle_clients.lock().expect("no holder panics");
         let idle = idle_clients().get_mut(&node).and_then(Vec::pop);
-        let mut client = idle.unwrap_or_else(|| {
+        let is_fit = |(client, made_at): &Idle| {
+            node.as_ref().is_none_or(|it| it == client.host()) || made_at.elapsed() < STRAY_LIFETIME
+        };
+        let (mut client, made_at) = idle.filter(is_fit).unwrap_or_else(|| {
             let at_node = node.as_ref().map(|address| self.members.client_at(address));
-            at_node.unwrap_or_else(|| self.members.client()).with_timeout(RETRY_PERIOD)
+            let client = at_node.unwrap_or_else(|| self.members.client());
+            (client.with_timeout(RETRY_PERIOD), Instant::now())
         });
         let result = work(&mut client);
-        idle_clients().entry(node).or_default().push(client);
+        idle_clients().entry(node).or_default().push((client, made_at));
         result
     }
 

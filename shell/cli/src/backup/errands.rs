@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tallyport_backup::{Done, Job, Verify};
 use tallyport_client::redis;
@@ -92,6 +93,9 @@ impl Errands {
             let name = errands.place.witness.insert(format!("run-{:016x}.draft", random()));
             store.write(name, name.as_bytes())?;
         }
+        // Each thread has a connection. A request that finds no descriptor is tried again.
+        let limit = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         eprintln!("... the nodes use {store} themselves");
         Ok(Some(errands))
     }

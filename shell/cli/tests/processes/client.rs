@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
-use tallyport_client::{Client, Error, Outcome, Test, Transaction, redis::Value};
+use tallyport_client::{Client, Error, Members, Outcome, Test, Transaction, redis::Value};
 
 use crate::harness::{Cluster, TIMEOUT, eventually};
 
@@ -79,5 +79,17 @@ fn a_commit_whose_script_returns_an_error_is_a_commit() {
     for outcome in [client.insist(&payment), client.outcome("paid")] {
         let Ok(Outcome::Committed(values)) = &outcome else { panic!("{outcome:?}") };
         assert!(matches!(values[0].as_sequence(), Some([Value::ServerError(_)])), "{values:?}");
+    }
+}
+
+#[test]
+fn a_client_begins_at_a_node_that_is_not_among_the_known_members() {
+    let cluster = Cluster::start(1);
+    let members = Members::follow(vec![cluster.host(0).into()], Default::default());
+    let alias = cluster.host(0).replace("127.0.0.1", "localhost");
+    for (first, answering) in [(&*alias, &*alias), (&cluster.spare_address(0), cluster.host(0))] {
+        let mut client = members.client_at(first);
+        client.insist::<()>(&redis::cmd("PING")).unwrap();
+        assert_eq!(client.host(), answering);
     }
 }
