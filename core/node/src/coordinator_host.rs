@@ -458,7 +458,7 @@ mod tests {
         router.clock.advance(router.now() + standstill);
         host.revoke(|_| is_revoked, router);
         host.route_effects(router);
-        router.effects().any(|effect| matches!(effect, Effect::Send(_)))
+        router.all_effects().any(|effect| matches!(effect, Effect::Send(_)))
     }
 
     #[test]

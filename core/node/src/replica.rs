@@ -205,11 +205,11 @@ impl Replica {
         from: NodeId,
         message: &RaftRef,
         ctx: &mut WorkerContext,
-    ) -> Need {
+    ) -> Option<Need> {
         let _activity = self.enter();
         match self.may_hear(message.term) {
             true => self.raft.receive_flat(from, message, &mut GroupOutlet(self.group, ctx)),
-            false => Need::Nothing,
+            false => Some(Need::Nothing),
         }
     }
 

@@ -159,7 +159,8 @@ impl ReplicaSet {
         Some(self.running.get_mut(&group)?.touch(group, &mut self.touched))
     }
 
-    /// Gives a replica a flat message of Raft's, whose entry is charged before the next is taken.
+    /// Gives a replica a flat message of Raft's, whose entry is charged before the next is taken. Says whether
+    /// the short path has taken it.
     #[inline(always)]
     pub fn receive_flat(
         &mut self,
@@ -167,14 +168,14 @@ impl ReplicaSet {
         from: NodeId,
         message: &RaftRef,
         ctx: &mut WorkerContext,
-    ) {
-        let Some(slot) = self.running.get_mut(&group) else { return };
+    ) -> bool {
+        let Some(slot) = self.running.get_mut(&group) else { return false };
         let need =
             slot.within_budget(&mut self.log_budget, |it| it.receive_flat(from, message, ctx));
-        slot.note_need((group, need), &mut self.following, &mut self.touched);
+        need.map(|it| slot.note_need((group, it), &mut self.following, &mut self.touched)).is_some()
     }
 
-    /// The same for any other.
+    /// Gives it any message of Raft's, by the general path.
     pub fn receive_raft_message(
         &mut self,
         group: GroupId,

@@ -270,17 +270,29 @@ impl Router {
         std::mem::swap(&mut self.local_frames, frames);
     }
 
-    /// Seals the frames for other workers, which come last.
     pub fn effects(&mut self) -> Drain<'_, Effect> {
+        self.effects.drain(..)
+    }
+
+    /// Seals the frames for other workers, which must leave after the effects.
+    #[inline]
+    pub fn seal_others(&mut self, mut send: impl FnMut(Frame)) {
         if self.post.has_others() {
-            let (stamp, frames, mut sent) = (self.stamp(), self.post.take_others(), 0u64);
-            self.effects.extend(frames.map(|open| {
+            let (stamp, mut sent) = (self.stamp(), 0u64);
+            self.post.take_others().for_each(|open| {
                 let frame = open.seal(&stamp);
                 sent = sent.wrapping_add(frame.record_count() as u64);
-                Effect::Send(frame)
-            }));
+                send(frame);
+            });
             self.counters.sent += sent;
         }
-        self.effects.drain(..)
+    }
+
+    /// The effects, with every frame among them.
+    #[cfg(test)]
+    pub fn all_effects(&mut self) -> Drain<'_, Effect> {
+        self.post.close_others();
+        self.seal_closed();
+        self.effects()
     }
 }

@@ -61,6 +61,9 @@ impl Surroundings for Script {
     fn take_calls(&mut self, _: &mut Worker, _: Instant) -> bool {
         !self.batches.is_empty()
     }
+    fn send(&mut self, frame: Frame, _: Instant) {
+        self.effects.push(Effect::Send(frame));
+    }
     fn carry_out(&mut self, effects: Drain<Effect>, _: Instant) {
         self.effects.extend(effects);
     }

@@ -145,23 +145,24 @@ impl Surroundings for Turn<'_> {
             now,
         )
     }
+    fn send(&mut self, frame: Frame, _: Instant) {
+        let to = frame.route().to;
+        let (node, index) = (to.node.0 as usize - 1, usize::from(to.index));
+        let inbox = &mut self.inboxes[node * self.workers + index];
+        if node == self.place / self.workers {
+            inbox.inputs.push(Input::Frame(frame));
+        } else {
+            inbox.link.extend_from_slice(frame.as_bytes());
+            self.spent.push(frame);
+        }
+    }
     fn carry_out(&mut self, effects: std::vec::Drain<Effect>, _: Instant) {
         for effect in effects {
             match effect {
                 Effect::Answer(ticket, answer) => {
                     self.clients.respond(ticket, Response::Answer(answer))
                 }
-                Effect::Send(frame) => {
-                    let to = frame.route().to;
-                    let (node, index) = (to.node.0 as usize - 1, usize::from(to.index));
-                    let inbox = &mut self.inboxes[node * self.workers + index];
-                    if node == self.place / self.workers {
-                        inbox.inputs.push(Input::Frame(frame));
-                    } else {
-                        inbox.link.extend_from_slice(frame.as_bytes());
-                        self.spent.push(frame);
-                    }
-                }
+                Effect::Send(frame) => self.send(frame, self.now),
                 Effect::WorkerMessage(index, message) => {
                     let sibling = self.place - self.place % self.workers + usize::from(index);
                     self.inboxes[sibling].inputs.push(Input::WorkerMessage(message));

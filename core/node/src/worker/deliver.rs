@@ -132,7 +132,12 @@ impl Worker {
         if record.is_for_shard() || record.is_for_coordinator() || is_append {
             self.deliver_waves(waves, quick_load);
         }
-        let is_taken = self.ctx.router.owns(record.to()) && self.deliver_other(arrival);
+        self.deliver_owned(arrival);
+    }
+
+    #[inline(never)]
+    fn deliver_owned(&mut self, arrival: Arrival) {
+        let is_taken = self.ctx.router.owns(arrival.record.to()) && self.deliver_other(arrival);
         self.ctx.router.counters.dropped += u64::from(!is_taken);
     }
 
@@ -192,14 +197,14 @@ impl Worker {
 
     #[inline(never)]
     fn deliver_raft(&mut self, run: Run) {
-        for Arrival { frame, record } in run {
-            if record.is_between_peers()
-                && let Some(message) = record.to_raft()
-            {
-                let sender = frame.route().from.node;
-                self.replica_set.receive_flat(record.group(), sender, &message, &mut self.ctx);
-            } else {
-                self.ctx.router.counters.dropped += 1;
+        for arrival @ Arrival { frame, record } in run {
+            let sender = frame.route().from.node;
+            let is_taken = record.is_between_peers()
+                && record.to_raft().is_some_and(|message| {
+                    self.replica_set.receive_flat(record.group(), sender, &message, &mut self.ctx)
+                });
+            if !is_taken {
+                self.deliver_owned(*arrival);
             }
         }
     }

@@ -9,6 +9,7 @@ use std::{time::Duration, vec::Drain};
 
 use tallyport_model::{
     GroupId, Instant, Timestamp,
+    frame::Frame,
     health::NodeMetrics,
     request::Snapshots,
     rows::{Query, Row},
@@ -58,6 +59,9 @@ pub trait Surroundings {
 
     /// Does what the worker asks, in order, or else keeps it for the [flush](Surroundings::flush).
     fn carry_out(&mut self, effects: Drain<Effect>, now: Instant);
+
+    /// Does the same for an [`Effect::Send`]. Nearly all frames leave in this way, since an effect is much larger.
+    fn send(&mut self, frame: Frame, now: Instant);
 
     /// Takes the answers to simple reads. A driver that has no use for borrowed ones gets them as effects.
     fn answer_reads(&mut self, snapshots: &Snapshots, now: Instant) {
@@ -118,6 +122,7 @@ impl Worker {
             self.ctx.router.clock.set_wall_after_input(outside.clocks().1);
             self.run_parts(now, &mut |group, query| outside.try_load(group, query));
             outside.carry_out(self.effects(), now);
+            self.ctx.router.seal_others(|frame| outside.send(frame, now));
             let snapshots = self.ctx.coordinator_host.coordinator.snapshots();
             if !snapshots.is_empty() {
                 outside.answer_reads(snapshots, now);

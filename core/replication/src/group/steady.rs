@@ -2,7 +2,7 @@
 //!
 //! These messages are read where they arrived, and are written straight to the owner's [`Outlet`]. The path
 //! takes one only if it changes no term, role, leader or incarnation, and an entry only if it lands at the very end of
-//! the log. Anything else becomes an owned message, and meets all the rules of [`Group::receive`].
+//! the log. Anything else must become an owned message, and meet all the rules of [`Group::receive`].
 //!
 //! A follower that has had nothing else needs no turn. It writes the entries and accepts them, and applies
 //! them all together at its next tick, since it serves nobody.
@@ -34,14 +34,14 @@ pub(super) struct Owed {
 }
 
 impl Group {
-    /// Takes a flat message that came from the node `sender`.
-    #[inline]
+    /// Takes a flat message that came from the node `sender`. Returns `None` if it is left for [`Group::receive`].
+    #[inline(always)]
     pub fn receive_flat(
         &mut self,
         sender: NodeId,
         message: &RaftRef,
         out: &mut impl Outlet,
-    ) -> Need {
+    ) -> Option<Need> {
         let &RaftRef { from, term, health, .. } = message;
         let is_routine = (message.to, from.node()) == (self.ctx.replica, sender)
             // mutant: short_path_in_own_term
@@ -51,7 +51,7 @@ impl Group {
             && self.incarnations.learns_nothing_from(message);
         let is_from_leader = self.ctx.raft.role == Role::Follower && self.leader() == Some(from);
         match message.body {
-            _ if !is_routine => self.receive_owned(sender, message),
+            _ if !is_routine => return None,
             BodyRef::Entry { index, commit, needed_after, changes }
                 if is_from_leader
                     // mutant: short_path_at_log_end
@@ -60,11 +60,11 @@ impl Group {
             {
                 self.retention.note_needed_after(needed_after);
                 self.take_entry(changes, commit);
-                return self.ask_for_follow_up();
+                return Some(self.ask_for_follow_up());
             }
             BodyRef::RoundRequest { round } if is_from_leader && !self.ctx.is_blank() => {
                 self.send_round(from, BodyRef::RoundResponse { round }, out);
-                return Need::Nothing;
+                return Some(Need::Nothing);
             }
             BodyRef::Accepted { index } if self.hear_peer(from, Some(health)) => {
                 self.wants_turn = true;
@@ -73,9 +73,9 @@ impl Group {
             BodyRef::RoundResponse { round } if self.hear_peer(from, None) => {
                 self.on_read_index_response(from, term, round);
             }
-            _ => self.receive_owned(sender, message),
+            _ => return None,
         }
-        Need::Turn
+        Some(Need::Turn)
     }
 
     #[inline(always)]
@@ -109,11 +109,6 @@ impl Group {
             self.write_entries(out);
         }
         is_enough
-    }
-
-    #[cold]
-    fn receive_owned(&mut self, sender: NodeId, message: &RaftRef) {
-        self.receive(sender, message.to_message());
     }
 
     /// Whether the disk is verified, no claim is under way, and no message need wait for a write.

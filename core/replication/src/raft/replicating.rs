@@ -85,7 +85,8 @@ impl Raft {
         }
         self.share_out_votes();
         if self.is_voter() {
-            let empty = if self.advance_commit() { Empty::Send } else { Empty::Skip };
+            let empty =
+                if self.advance_commit(self.log.last_index) { Empty::Send } else { Empty::Skip };
             self.send_to_all(empty);
             self.transferee = self.transferee.filter(|&it| quorum::is_voter(&self.members, it));
         }
@@ -151,7 +152,8 @@ impl Raft {
     }
 
     /// Commits the latest entry that a quorum has, if that is of this term. Says whether that is news.
-    fn advance_commit(&mut self) -> bool {
+    /// No entry after `newest` can have come to be on a quorum since the last call.
+    fn advance_commit(&mut self, newest: u64) -> bool {
         let (mut held, persisted) = (self.log.committed, self.log.persisted);
         let is_on_quorum = |index| {
             let own = if persisted < index { self.own_votes } else { Votes::default() };
@@ -159,9 +161,13 @@ impl Raft {
             // mutant: own_copy_counts_once_durable
             self.needed_votes.more(own).are_met_by(holders.map(|it| it.votes))
         };
-        for index in self.followers.iter().map(|it| it.matched).chain([persisted]) {
-            if index > held && is_on_quorum(index) {
-                held = index;
+        if is_on_quorum(newest) {
+            held = newest;
+        } else if newest > held + 1 {
+            for index in self.followers.iter().map(|it| it.matched).chain([persisted]) {
+                if index > held && is_on_quorum(index) {
+                    held = index;
+                }
             }
         }
         // An entry of an earlier term may be on a quorum, and yet be replaced.
@@ -172,7 +178,7 @@ impl Raft {
     /// Followers serve nothing, so they can learn of a commit from whatever is sent next. But they must
     /// hear at once of one that may change the membership.
     fn commit_through(&mut self, index: u64) -> bool {
-        let is_news = index > self.log.committed && self.advance_commit();
+        let is_news = index > self.log.committed && self.advance_commit(index);
         if is_news && self.has_pending_change() {
             self.send_to_all(Empty::Send);
         }

@@ -29,9 +29,9 @@ pub fn replica(node: usize) -> ReplicaId {
 
 /// Gives a replica a message in the form in which it would arrive.
 pub fn deliver(group: &mut Group, message: Message, out: &mut Vec<Effect>) {
-    match RaftRef::of(&message) {
-        Some(flat) => _ = group.receive_flat(message.from.node(), &flat, out),
-        None => group.receive(message.from.node(), message),
+    let sender = message.from.node();
+    if RaftRef::of(&message).and_then(|flat| group.receive_flat(sender, &flat, out)).is_none() {
+        group.receive(sender, message);
     }
 }
 

@@ -224,6 +224,10 @@ impl Surroundings for Shell {
         clients.take_calls((worker, intake), dispatcher, scratch, now)
     }
 
+    fn send(&mut self, frame: Frame, now: Instant) {
+        self.dispatcher.send_when_allowed(frame, now);
+    }
+
     fn carry_out(&mut self, effects: Drain<Effect>, now: Instant) {
         for effect in effects.as_slice() {
             if let Effect::Answer(ticket, _) = effect {
@@ -456,6 +460,12 @@ impl Host for Dispatcher {
 }
 
 impl Dispatcher {
+    fn send_when_allowed(&mut self, frame: Frame, now: Instant) {
+        if let Some(frame) = self.copy_throttle.admit(frame, &self.node.copying, now) {
+            self.send(frame);
+        }
+    }
+
     fn dispatch(&mut self, effect: Effect, clients: &mut Clients<Socket>, now: Instant) {
         match effect {
             Effect::Answer(ticket, answer) if tickets::is_console_ticket(ticket) => {
@@ -490,11 +500,7 @@ impl Dispatcher {
                 let response = Box::new(Response::Admin(Ok(admin_commands::render(&answer))));
                 self.send_to_worker(tickets::worker_of(ticket), Mail::Response(ticket, response));
             }
-            Effect::Send(frame) => {
-                if let Some(frame) = self.copy_throttle.admit(frame, &self.node.copying, now) {
-                    self.send(frame);
-                }
-            }
+            Effect::Send(frame) => self.send_when_allowed(frame, now),
             Effect::SendToAddress(address, frame) => self.node.network.send_letter(address, frame),
             Effect::Links(order) => self.node.network.obey(&order, self.map.as_deref()),
             Effect::Disk(request) => self.for_disk.push(request),

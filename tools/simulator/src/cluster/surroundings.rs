@@ -4,6 +4,7 @@ use std::{collections::VecDeque, time::Duration, vec::Drain};
 
 use tallyport_model::{
     GroupId, Instant, Timestamp,
+    frame::Frame,
     rows::{Query, Row},
     wall_time::Interval,
 };
@@ -78,6 +79,10 @@ impl Surroundings for SimulatedTurn<'_> {
             self.intake.spend(self.cost.charge(request, |request| worker.handle(now, request)));
         }
         self.requests.len() < waiting
+    }
+
+    fn send(&mut self, frame: Frame, _: Instant) {
+        self.outcome.effects.push(Effect::Send(frame));
     }
 
     fn carry_out(&mut self, effects: Drain<Effect>, _: Instant) {

@@ -248,6 +248,10 @@ impl Surroundings for Turn<'_> {
         false
     }
 
+    fn send(&mut self, frame: Frame, _: Instant) {
+        self.effects.push(Effect::Send(frame));
+    }
+
     fn carry_out(&mut self, effects: std::vec::Drain<Effect>, _: Instant) {
         self.effects.extend(effects);
     }

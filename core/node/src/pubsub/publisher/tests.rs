@@ -59,7 +59,7 @@ impl Harness {
     }
 
     fn result(&mut self) -> Option<Answer> {
-        self.router.effects().find_map(|effect| match effect {
+        self.router.all_effects().find_map(|effect| match effect {
             Effect::Answer(_, answer) => Some(answer),
             _ => None,
         })
@@ -103,7 +103,7 @@ fn sent(router: &mut Router) -> Vec<tallyport_model::Envelope> {
     let sent = |effect| {
         if let Effect::Send(frame) = effect { frame.envelopes().collect() } else { Vec::new() }
     };
-    router.effects().flat_map(sent).collect()
+    router.all_effects().flat_map(sent).collect()
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn a_revoked_message_is_neither_sent_nor_sent_again() {
     harness.publisher.revoke(|_| true, &mut harness.router);
     assert_eq!(harness.result(), Some(Answer::Unknown));
     harness.pass(100, 10);
-    assert!(harness.router.effects().all(|effect| !format!("{effect:?}").contains("forged")));
+    assert!(harness.router.all_effects().all(|effect| !format!("{effect:?}").contains("forged")));
     assert_eq!(harness.publisher.waiting_bytes, 0);
 }
 
@@ -193,7 +193,8 @@ fn a_last_round_is_sent_only_if_no_message_can_be_lost() {
             .into_iter()
             .for_each(|answer| publisher.answer(Ticket(2), answer, Timestamp(0), router));
         harness.pass(100, 10);
-        let is_sent = harness.router.effects().any(|it| format!("{it:?}").contains("LastRound"));
+        let is_sent =
+            harness.router.all_effects().any(|it| format!("{it:?}").contains("LastRound"));
         assert_eq!((is_sent, harness.publisher.is_stopping()), (expected, !expected));
         harness.ask(PubSubOp::Receivers);
         assert_eq!(harness.result(), Some(Answer::Unavailable));
