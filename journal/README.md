@@ -65,6 +65,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [unfinished-designs](decisions/unfinished-designs.md) | Splits, the leader's queue, the congestion window and lists, and what each lacked before it was merged. |
 | [lock-table](decisions/lock-table.md) | Locks whose cost does not grow with the queue, and the order in which to take them. |
 | [counter-delegation](decisions/counter-delegation.md) | Numbering two hot items in one transaction without taking turns. |
+| [delegated-strings](decisions/delegated-strings.md) | Overwriting several hot strings without taking turns, with exact history. |
 | [numbered-bundles](decisions/numbered-bundles.md) | Why delegated counters slowed as the cluster grew, and how their turns were shortened. |
 | [guard-checks](decisions/guard-checks.md) | Refusing the losers of a race without making them queue. |
 | [parallel-commits](decisions/parallel-commits.md) | Committing in one round of consensus, and starting without a ping. |
@@ -88,6 +89,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [listing-in-cluster-mode](decisions/listing-in-cluster-mode.md) | Why masters cannot share out `SCAN`, `KEYS` and `DBSIZE`, and the client name that makes them exact. |
 | [lua-interpreter](decisions/lua-interpreter.md) | Luau with a meter, and the interpreter of our own that lost to it. |
 | [where-scripts-run](decisions/where-scripts-run.md) | At a leader or in the session, what is stored, and the fair queue. |
+| [lent-keys](decisions/lent-keys.md) | Running a script across shards at its hot key's leader, on keys that the other shards lend. |
 | [reservations-in-wound-wait](decisions/reservations-in-wound-wait.md) | One order of priority for scripts and transactions. |
 | [reading-ahead-in-scripts](decisions/reading-ahead-in-scripts.md) | Guessed replies, so that a long script's reads go together. |
 | [time-in-scripts](decisions/time-in-scripts.md) | Keeping `TIME` in the order of commits. |

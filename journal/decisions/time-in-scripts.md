@@ -2,6 +2,7 @@
 
 **Conclusion.** `TIME` in a script, or in a block that writes, is read from a wall clock after every earlier commit on its keys. If the agreed time shows that clock to be wrong, the agreed time is told instead.
 On fields and members that are written unseen, [their leader compares the times](#fields-and-members). The other options were argued, not built.
+An anchor tells the time while its attempt [holds every key](lent-keys.md#time), so most scripts across shards no longer need those checks.
 
 ## The problem
 
@@ -63,7 +64,6 @@ Two clocks can differ by less than the agreed time shows, and a node whose own c
 ## What is left
 
 - In a session, an add or a lifetime is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md). Nor is a write that changes nothing.
-- A field or member that a clause writes unseen on another shard is [not ordered](../bugs/clocks/time-runs-back-in-txn-clause.md) if the script stays at its leader.
 - An add [takes turns](../bugs/clocks/timed-adds-take-turns.md) beside a trim or a claim of its field.
 - The time is [refused](../bugs/clocks/time-runs-back-beside-slow-clock.md) while the only two clocks that a node hears are over half a second apart.
 - Before version 2 is active, no told time is passed on, neither a clause on another shard nor a field that is written unseen is ordered, and two scripts that a node of the previous release sends to two leaders may be told two times.

@@ -1,6 +1,6 @@
 # Where scripts run
 
-**Conclusion.** A script is replaced by the plain steps that it made before anything is logged. On one shard its leader does that. Otherwise its session does, and the commit checks each value that the script looked at.
+**Conclusion.** A script is replaced by the plain steps that it made before anything is logged. On one shard its leader does that, and so does the anchor of one that can [borrow its other keys](lent-keys.md). Otherwise its session does, and the commit checks each value that the script looked at.
 [The internals](../../docs/internals/scripts.md) say how. The other options were argued, not built.
 Its fair queue is [under wound-wait's order](reservations-in-wound-wait.md), and a long script [reads ahead](reading-ahead-in-scripts.md).
 

@@ -62,13 +62,13 @@
 | [time-runs-back-after-take](time-runs-back-after-take.md) | A field that was missing, was written, and was missing again passed for unchanged. |
 | [time-runs-back-beside-slow-clock](time-runs-back-beside-slow-clock.md) | Two nodes told the earlier of their clocks, although that was the wrong one. |
 | [time-runs-back-in-txn](time-runs-back-in-txn.md) | Two scripts of one `TXN` were told two times, and the second could be the earlier. |
-| [time-runs-back-in-txn-clause](time-runs-back-in-txn-clause.md) | This bug is open: a script at its leader is not ordered with a field that a clause of its `TXN` writes on another shard. |
+| [time-runs-back-in-txn-clause](time-runs-back-in-txn-clause.md) | A script at its leader was not ordered with a field that a clause of its `TXN` wrote on another shard. |
 | [time-runs-back-on-clause-key](time-runs-back-on-clause-key.md) | A script's time was not ordered with the commits on the other shards of its `TXN`. |
 | [time-runs-back-under-gt](time-runs-back-under-gt.md) | A score that falls with the time was raised by a script that had an earlier time. |
 | [time-runs-back-under-id](time-runs-back-under-id.md) | A leader could tell a script a time up to a millisecond before that of the script before it. |
 | [time-runs-back-under-lt](time-runs-back-under-lt.md) | A script that committed later lowered a stored time. |
 | [time-runs-back-when-third-returns](time-runs-back-when-third-returns.md) | While one node was away, the other two told the time of a clock that was 1.5 seconds fast. |
-| [timed-adds-take-turns](timed-adds-take-turns.md) | This bug is open: an add in a script that calls `TIME` conflicts with other adds if the script also trims its key, or claims its field. |
+| [timed-adds-take-turns](timed-adds-take-turns.md) | This bug is open: an add in a script that calls `TIME` in its session conflicts with other adds if the script also trims its key, or claims its field. |
 | [timed-batch-is-refused](timed-batch-is-refused.md) | Each short run in a session was paced for the work of all the scripts before it in its block. |
 | [timed-block-collapses](timed-block-collapses.md) | This bug is open: a block that writes and calls `TIME` starts again whenever one of its keys is written meanwhile. |
 | [timed-bucket-never-commits](timed-bucket-never-commits.md) | A lone script on an idle cluster ran again for two seconds, and got `OVERLOADED`. |

@@ -1,6 +1,6 @@
 # `TIME` runs back in a field that a clause writes on another shard
 
-This bug is open: a script at its leader is not ordered with a field that a clause of its `TXN` writes on another shard.
+A script at its leader was not ordered with a field that a clause of its `TXN` wrote on another shard.
 
 **Who found it.** An independent model's test of the fixes to `TIME` and to Lua.
 
@@ -19,15 +19,10 @@ That attempt also found a second cause in the simulator. A script that waits at 
 
 **What was not tried.** The field's shard could stay the anchor if it made a `Timed` check, but that needs a read before the Prepare, and the time in the vote.
 
-**Why it waits.** The time is told at the script's leader, and the field is written at another. For the two to have one order, either the attempt must hold the field before the time is told, or the field's shard must check that time before it commits. Each way of doing that with today's locks has a cost that is worse than the bug.
+**The fix.** The time is told at the script's leader, and the field is written at another. For the two to have one order, the attempt must hold the field before the time is told, as it does if the script's shard is the anchor.
+So that shard is now the anchor unless another has a hot key. In that case the time is withheld, and the session tells it and checks it. The earlier attempt forced the anchor, and so locked against the order of hot keys. This one lets the order of locks choose, and decides about the time afterwards.
+The second cause is mended too. A waiting script is told a new time if one of its keys has been written in or after the batch in which it was told the last, whatever the key's version.
 
-| way | what stands in the way |
-|---|---|
-| The script runs in its session, which checks the time. | It was measured above, at a twenty-eighth of the rate on a busy key. |
-| The script's shard is the anchor, and so runs last. | It was built and undone. The anchor is then no longer the hot key's shard, so the attempt locks against the order of hot keys. |
-| The field's shard checks the time as the anchor. | A vote must carry the time, and each field must have the time of its last writer, which takes a read before the Prepare. That adds a rule for `TIME` to the coordinator and to the shard. If both shards are participants, it needs a further round too. |
+**The test.** `tools/defects/time_runs_back_in_txn_clause.py`, `a_participant_tells_no_time_beside_a_write_of_a_field` and `a_script_that_waits_for_a_lent_key_is_told_a_later_time_than_the_borrower`.
 
-The planned locks for scripts remove the cause. There the cold keys get their intents first, and the script then runs at the hot key's leader, so the time is told while every key is held. That design deletes the special rules for `TIME`, of which the third way would be one more.
-It must also mend the second cause above, and tell no time earlier than one that an intent's anchor has told. When it is built, this script should hold.
-
-**The test.** `tools/defects/time_runs_back_in_txn_clause.py` is expected to fail. Its control lets the script make the `HSET` itself, and passes.
+**The cost.** If the script's key and the field are both hot, and the field is locked last, the script runs in its session.

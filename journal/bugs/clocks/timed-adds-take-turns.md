@@ -1,6 +1,6 @@
 # Timed adds take turns beside a trim or an `HSETNX`
 
-This bug is open: an add in a script that calls `TIME` conflicts with other adds if the script also trims its key, or claims its field.
+This bug is open: an add in a script that calls `TIME` in its session conflicts with other adds if the script also trims its key, or claims its field.
 
 **Who found it.** An independent model's test of the fixes to `TIME` and to Lua.
 
@@ -10,4 +10,4 @@ This bug is open: an add in a script that calls `TIME` conflicts with other adds
 
 **Why it is open.** There was no time for a fix. The leader would have to know which rows each step has changed, and it knows only what the whole transaction has.
 
-**The test.** `tools/defects/timed_adds_take_turns.py` is expected to fail.
+**The test.** `tools/defects/timed_adds_take_turns.py` showed it, and now holds, since its scripts declare their keys and so [run at the busy key's leader](../../decisions/lent-keys.md). The rule for sessions is as it was, and has no test.
