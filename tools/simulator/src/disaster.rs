@@ -7,12 +7,12 @@
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, ReplicaId, SlotMap, coverage,
+    Blob, GroupId, ReplicaId, SlotMap, Timestamp, coverage,
     disk::Membership,
     placement::{AdminAnswer, AdminRequest, Participation, RecoverRequest, Role},
     quorum_recovery::{AffectedTxn, PartState, RecoveryReport, TxnOutcome},
     request::{Answer, IdempotencyKey, Outcome, Request, Ties},
-    step::{Op, Output},
+    step::{Op, Output, Script, ScriptOp, Step, Use, Writes},
 };
 
 use crate::{
@@ -22,7 +22,7 @@ use crate::{
     rng::{Time, millis, seconds},
     run::Run,
     setup::client_address,
-    steps::{add, answered, set},
+    steps::{add, answered, set, step},
     trace::say,
 };
 
@@ -583,6 +583,9 @@ impl Disaster<'_> {
                 steps.push(add(&name_on("counter", shard, slots), None, 1));
             }
         }
+        if self.run.cluster.setup.tuning.shard.evaluator.is_some() && number.is_multiple_of(3) {
+            steps = by_borrowing_script(steps);
+        }
         let anywhere = GroupId(self.run.rng.below(total.into()) as u16);
         let home = self.run.rng.pick(&[shards[0], shards[0], anywhere]);
         let id = name_on(&format!("id-{number}"), home, slots);
@@ -656,6 +659,26 @@ impl Disaster<'_> {
         let groups = self.run.cluster.map.iter().flat_map(|map| map.groups.values());
         groups.flat_map(|assignment| &assignment.rebuild).filter(|it| !it.is_vouched_for()).count()
     }
+}
+
+/// The same steps, but a script at the anchor sets the keys. So its lenders' intents lack their writes.
+fn by_borrowing_script(steps: Vec<Step>) -> Vec<Step> {
+    let (sets, mut others): (Vec<_>, Vec<_>) =
+        steps.into_iter().partition(|step| matches!(step.op, Op::Set { .. }));
+    let script = Script {
+        source: "for _, key in ipairs(KEYS) do redis.call('SET', key, 'x') end".into(),
+        keys: sets.iter().map(|step| step.key.clone()).collect(),
+        arguments: Vec::new(),
+        wall: Timestamp(0),
+        agreed: None,
+        seed: 0,
+        writes: Writes::Allowed,
+        is_in_block: true,
+        user: None,
+    };
+    others.push(answered(&sets[0].key, ScriptOp::Run(script).into()));
+    others.extend(sets.iter().map(|set| step(&set.key, ScriptOp::Lend(Use::Own).into())));
+    others
 }
 
 fn is_unapplied(state: PartState) -> bool {

@@ -27,6 +27,7 @@ fn a_recovery_reports_every_half_applied_transaction_and_fences_the_lost_nodes()
     for path in [
         "disaster: a transaction is half applied",
         "disaster: a transaction is completed",
+        "a lender takes a script's late writes",
         "placement: a recovery founds a new group for the map",
         "placement: the planner takes a recovery's plan",
         "placement: a node learns that it was declared lost",

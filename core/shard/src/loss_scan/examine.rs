@@ -115,7 +115,12 @@ impl LogScan {
         };
         if is_broken {
             let state = if applied { PartState::Applied } else { PartState::Aborted };
-            let finding = intent.describe(attempt, vec![intent.anchor], state);
+            let mut finding = intent.describe(attempt, vec![intent.anchor], state);
+            // An intent that lent its keys does not say what was written to them, but its rows do.
+            if applied && intent.steps.iter().any(|step| step.loan().is_some()) {
+                let own = rows().filter(|row| row.space == Space::Data && !row.is_anchored);
+                finding.writes = abridge(own.map(Written::describe));
+            }
             let is_revived = applied && may_revive(anchor, intent.first_start, attempt);
             let fate = if is_revived { TxnOutcome::InDoubt } else { TxnOutcome::HalfApplied };
             self.report(Finding { fate: Some(fate), ..finding });
