@@ -591,7 +591,11 @@ impl Coordinator {
         let (age, mut committed_at) = (now - call.submitted, clock.reading());
         match &call.task {
             Task::Read(_) | Task::KeyScan(_) => context.counters.read_latency.record(age),
-            Task::FinalizeOutcome(_) => context.counters.write_latency.record(age),
+            Task::FinalizeOutcome(_) => {
+                context.counters.write_latency.record(age);
+                // A receipt does not tell when its transaction committed.
+                committed_at = Timestamp(0);
+            }
             Task::Write(write) => {
                 context.counters.write_latency.record(age);
                 write.note_answer(context, now);

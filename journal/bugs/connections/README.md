@@ -56,6 +56,7 @@
 | [nameless-sets-are-repeated](nameless-sets-are-repeated.md) | The new rule for hanging up ended a slow pipeline of a client with no name, and it now spares one that fills its link. |
 | [one-refusal-ends-slow-load](one-refusal-ends-slow-load.md) | After a command for a lost shard had been refused at once, most of a load for a healthy shard was refused too. |
 | [one-success-renews-a-load](one-success-renews-a-load.md) | In a pipeline that was far ahead of its replies, each single success restarted the time of every command behind it, so the waits for a failing shard added up without limit. |
+| [outcome-dates-a-message-late](outcome-dates-a-message-late.md) | A message whose commit was learnt by asking for its outcome came after a later one. |
 | [overtaken-after-pause](overtaken-after-pause.md) | The two seconds for which a redirected connection stays open could pass before its client had seen the `MOVED`, so the write behind it was left unanswered, and was sent again first. |
 | [overtaken-on-the-wire](overtaken-on-the-wire.md) | A write that was delayed for over two seconds behind a `MOVED` got no reply, and could be sent again and run first. |
 | [overtaken-redirect](overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |

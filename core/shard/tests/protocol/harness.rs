@@ -56,6 +56,7 @@ pub enum Kind {
     LeaderAckRequest,
     Applied,
     Wound,
+    Hot,
     Leading,
     ReadPinned,
     StoreOutcome,
@@ -124,6 +125,7 @@ impl Letter {
             Message::Coordinator(ToCoordinator::ReceiptLogged { .. }) => Kind::ReceiptLogged,
             Message::Coordinator(ToCoordinator::Applied { .. }) => Kind::Applied,
             Message::Coordinator(ToCoordinator::Wound { .. }) => Kind::Wound,
+            Message::Coordinator(ToCoordinator::Hot { .. }) => Kind::Hot,
             Message::Coordinator(ToCoordinator::LeaderPong) => Kind::Leading,
             Message::Coordinator(ToCoordinator::Control { response, .. })
                 if let ControlResponse::History(report) = &**response
@@ -186,6 +188,8 @@ pub struct Cluster<const BATCHES_READS: bool> {
     delayed: Vec<Letter>,
     sent: Vec<Letter>,
     answers: Vec<Option<Answer>>,
+    /// The time of commit that came with the last answer.
+    pub last_committed_at: Timestamp,
     last_snapshot: Timestamp,
     nodes: Vec<NodeId>,
     /// What a follower answers, once [`Harness::add_followers`] has made any.
@@ -223,6 +227,7 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
             delayed,
             sent,
             answers,
+            last_committed_at: Timestamp(0),
             last_snapshot,
             nodes: vec![NODE],
             follower_ack: Some(FOLLOWER_ACK),
@@ -564,7 +569,8 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
                     coordinator::Effect::Joined(_) => {}
                     coordinator::Effect::Contended(ticket) => self.contended.push(ticket),
                     coordinator::Effect::Event(_) | coordinator::Effect::Slow { .. } => {}
-                    coordinator::Effect::Answer { ticket, answer, .. } => {
+                    coordinator::Effect::Answer { ticket, answer, committed_at } => {
+                        self.last_committed_at = committed_at;
                         if let Answer::Snapshot { at, .. } = answer {
                             self.last_snapshot = at;
                         }

@@ -302,3 +302,12 @@ fn unanswered_resolves_and_pushes_are_sent_again_less_and_less_often() {
     let sent = [harness.sent(Resolve), harness.sent(Push)];
     assert!(sent.iter().all(|count| (5..=10).contains(count)), "{sent:?}");
 }
+
+#[test]
+fn an_outcome_that_is_asked_for_has_no_time_of_commit() {
+    let mut harness = Harness::new();
+    let answer = harness.run("ID b7, ADD a -1, ADD b 1");
+    assert_eq!(harness.last_committed_at, harness.last_commit());
+    assert_eq!(harness.run("OUTCOME b7"), answer);
+    assert_eq!(harness.last_committed_at, tallyport_model::Timestamp(0));
+}
