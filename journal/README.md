@@ -23,6 +23,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [frozen-rows](decisions/frozen-rows.md) | Why a parent keeps its rows until its child serves. |
 | [growth-runs](decisions/growth-runs.md) | On real processes a crowd, a large split and a lost zone met their aims, and growth and repair missed theirs. |
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
+| [shared-collections](decisions/shared-collections.md) | Locks on members and shared appends, with a tail of notes for commits that are applied out of order. It also has a design for streams. |
 | [sorted-sets](decisions/sorted-sets.md) | A counted B+ tree of rows, so that ranks do not scan and pops meet no deleted rows. |
 | [lists](decisions/lists.md) | A row for each position, and blocking pops that poll. |
 | [pubsub](decisions/pubsub.md) | Messages go to every node, after the commit, and touch no shard. |

@@ -61,6 +61,14 @@ impl Economy {
         (buyer, payees.iter().fold(trade, pay))
     }
 
+    /// A trade that also indexes a price, raises a leaderboard and leaves an event.
+    pub fn sale(&mut self) -> Command {
+        let ((buyer, trade), item) = (self.trade(), self.random.usize(..self.inventories.len()));
+        let (price, seller) = (self.random.u16(..), self.player());
+        let clauses = format!("ZADD prices {price} {item} ZINCRBY sellers {price} p{seller}");
+        (buyer, format!("{trade} {clauses} RPUSH events {item}:{price}:{buyer}:{seller}"))
+    }
+
     pub fn read(&mut self) -> Command {
         let (kind, player) = (self.random.u8(..10), self.player());
         let command = match kind {

@@ -3,7 +3,7 @@
 //! All the workers of a cluster take turns on one thread. Every run does the same work, so two builds can
 //! be compared by a profiler or by counting instructions.
 //!
-//!     cargo run --profile timing -p tallyport-connections --example trades -- small|fleet|sparse [TURNS]
+//!     cargo run --profile timing -p tallyport-connections --example trades -- small|fleet|sparse|sales [TURNS]
 //!
 //! `scripts/trade-cost` runs it under Callgrind, and prints the counts for a trade.
 
@@ -45,6 +45,8 @@ struct Shape {
     /// How many turns are made under load just before the timed ones, and how many are timed.
     lead_in: usize,
     turns: usize,
+    /// Makes each of the trades.
+    trade: fn(&mut Economy) -> Command,
 }
 
 /// About what each worker meets at the ceiling of three nodes with four cores.
@@ -59,6 +61,7 @@ const SMALL: Shape = Shape {
     burst: Duration::from_secs(1),
     lead_in: 0,
     turns: 300,
+    trade: Economy::trade,
 };
 
 /// About what each worker meets among 40 machines at 400,000 trades a second. It leads two shards, and
@@ -74,10 +77,14 @@ const FLEET: Shape = Shape {
     burst: Duration::from_millis(100),
     lead_in: 18,
     turns: 20,
+    trade: Economy::trade,
 };
 
 /// The same machines at 1,500 trades a second each, as among 400. Most entries and frames hold one thing.
 const SPARSE: Shape = Shape { turn: Duration::from_millis(2), trades: 54, turns: 30, ..FLEET };
+
+/// Three nodes again, on which every trade also writes two sorted sets and a list.
+const SALES: Shape = Shape { trade: Economy::sale, ..SMALL };
 
 struct Cluster {
     shape: Shape,
@@ -140,7 +147,7 @@ impl Cluster {
         let mut commands = vec![Vec::new(); self.seats.len()];
         for nth in 0..6 * self.shape.trades {
             let (player, command): Command =
-                if nth % 6 == 0 { economy.trade() } else { economy.read() };
+                if nth % 6 == 0 { (self.shape.trade)(economy) } else { economy.read() };
             let place = match self.shape.is_routed {
                 true => self.seat_that_leads(player),
                 false => nth * self.seats.len() / (6 * self.shape.trades),
@@ -182,7 +189,8 @@ fn main() {
         Some("small") => SMALL,
         Some("fleet") => FLEET,
         Some("sparse") => SPARSE,
-        _ => panic!("usage: trades small|fleet|sparse [TURNS]"),
+        Some("sales") => SALES,
+        _ => panic!("usage: trades small|fleet|sparse|sales [TURNS]"),
     };
     let turns = arguments.next().map_or(shape.turns, |it| it.parse().expect("a number of turns"));
     let Shape { trades, busy_turns, burst, lead_in, .. } = shape;

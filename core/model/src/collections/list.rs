@@ -25,10 +25,10 @@ use crate::{
 const READ_AHEAD: Threshold = Threshold::new(64, 3);
 const PLACES: i64 = 1 << 31;
 const TAIL_PLACE: u32 = PLACES as u32 + 1;
-/// A shared append merges the tail once it has so many elements.
-const WORTH_MERGING: Threshold = Threshold::new(16, 2);
+/// One shared append in so many merges the tail, since to look at that costs more than to add to it.
+const WORTH_MERGING: Threshold = Threshold::new(8, 2);
 /// Any read may have to merge the tail. So at this length, appends wait for the open ones that keep it from merging.
-const LONGEST_TAIL: Threshold = Threshold::new(2048, 12);
+const LONGEST_TAIL: Threshold = Threshold::new(8192, 12);
 
 /// The kind of collection.
 pub struct List;
@@ -110,9 +110,20 @@ pub struct Ends {
 
 impl Ends {
     /// The rows that are neither at these positions nor the header.
-    fn tail_length(&self, rows: &dyn Rows) -> u64 {
-        rows.count().saturating_sub(self.length.saturating_add(self.length.min(1)))
+    fn tail_length(&self, rows: u64) -> u64 {
+        rows.saturating_sub(self.length.saturating_add(self.length.min(1)))
     }
+}
+
+impl List {
+    /// Whether the tail of a list with this header and so many rows is an eighth of the way to holding up appends.
+    pub fn has_long_tail(header: &[u8], rows: u64) -> bool {
+        crate::codec::decode(header).is_ok_and(|ends: Ends| is_long(ends.tail_length(rows)))
+    }
+}
+
+fn is_long(tail_length: u64) -> bool {
+    tail_length >= LONGEST_TAIL.get().div_ceil(8) as u64
 }
 
 #[cfg(test)]
@@ -140,7 +151,8 @@ impl OrderedKind for List {
     }
 
     fn spare_members(ends: &mut Ends, rows: &mut dyn Rows, _: bool) -> Result<Option<u64>, Reason> {
-        let (notes, end) = (ends.tail_length(rows), FieldKey::at(u64::from(TAIL_PLACE) + 1));
+        let (notes, end) =
+            (ends.tail_length(rows.count()), FieldKey::at(u64::from(TAIL_PLACE) + 1));
         // A restored tail was dated by other clocks, and must not sort after this cluster's appends.
         let from = tail::end_of(TAIL_PLACE, rows.version());
         // mutant: restored_tail_is_merged_first
@@ -153,14 +165,15 @@ impl OrderedKind for List {
         if ends.first.unsigned_abs() > 1 << 61 || ends.length > rows.count() {
             return Err(Reason::Error);
         }
-        let notes = ends.tail_length(rows);
+        let notes = ends.tail_length(rows.count());
         let mut elements = Elements { all: ends.first..ends.first + ends.length as i64, rows };
         let output = match (step, elements.rows.turn()) {
             (ListStep::Append(element), turn @ (Turn::Ahead(_) | Turn::Late)) => {
                 coverage::reached("an element is left in a list's tail");
                 // mutant: list_merges_only_the_settled
                 if let Turn::Ahead(settled) = turn
-                    && notes >= WORTH_MERGING.get() as u64
+                    && (is_long(notes)
+                        || notes > 0 && notes.is_multiple_of(WORTH_MERGING.get() as u64))
                 {
                     elements.merge_tail(settled)?;
                 }

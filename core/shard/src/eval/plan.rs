@@ -59,8 +59,8 @@ const MAX_STEPS: usize = 125_000;
 /// So many steps fit in a log entry, whatever their keys and values.
 const FEW_STEPS: Threshold = Threshold::new(16, 2);
 
-/// One request locks the members of no more collections than this in one shard.
-const MAX_SHARED_COLLECTIONS: usize = 256;
+/// A request with more steps than this in one shard locks its collections whole.
+const MAX_SHARING_STEPS: usize = 1024;
 
 type Overlays = SmallVec<[Overlay; 4]>;
 
@@ -273,19 +273,21 @@ impl Plan {
 
     /// Narrows its requests for collections to their [members](Members), wherever it can.
     pub fn narrow_locks(&self, requests: &mut Vec<LockRequest>, cache: &Cache, locks: &LockTable) {
-        if !self.keys.iter().any(|&id| cache[id].meta.kind != CollectionKind::HASH) {
-            return;
-        }
-        let mut all = Vec::from_iter(self.keys.iter().map(|_| Members::default()));
-        for (step, &place) in self.steps.iter().zip(&self.places) {
-            all[place as usize].include(&step.op, &cache[self.keys[place as usize]]);
-        }
-        // Each narrowing moves the later requests, so a request with very many keys locks them whole.
-        let sharing = all.into_iter().zip(&self.keys).filter(|(it, _)| it.may_share());
-        for (members, &id) in sharing.take(MAX_SHARED_COLLECTIONS) {
+        for &id in &self.keys {
             // Without the rows that would show it to be safe, the key stays locked whole.
-            _ = members.narrow((id, &cache[id]), locks, requests);
+            _ = self.members_of(id, cache).narrow((id, &cache[id]), locks, requests);
         }
+    }
+
+    /// What its steps need of one key.
+    #[inline]
+    pub fn members_of(&self, id: KeyId, cache: &Cache) -> Members {
+        let mut members = Members::default();
+        if cache[id].meta.kind != CollectionKind::HASH && self.steps.len() <= MAX_SHARING_STEPS {
+            let on_key = self.steps_with_keys().filter(|&(_, key)| key == id);
+            on_key.for_each(|(step, _)| members.include(&step.op, &cache[id]));
+        }
+        members
     }
 
     /// Takes note of how its commit stands to the others on each key. It must be made at once.

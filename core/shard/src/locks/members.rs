@@ -24,8 +24,10 @@ use crate::{eval::ordered, ids::KeyId, mvcc::key::Key};
 const MAX_WEIGHT: Threshold = Threshold::new(2048, 12);
 /// A write weighs one more for each time that it has this many bytes, its key's name included.
 const BYTES_PER_WEIGHT: usize = 512;
-/// A longer element is appended under a lock on the whole list.
-const MAX_ELEMENT_BYTES: usize = 4 << 10;
+/// A longer element or member is written under a lock on the whole key, and so is any of a key with a longer name.
+/// The longest tail can then be merged in one log entry.
+const MAX_ELEMENT_BYTES: usize = 2 << 10;
+const MAX_KEY_BYTES: usize = 512;
 
 /// What some transactions that share a collection may do to it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -77,7 +79,7 @@ impl Members {
         let bytes = if let Op::Collection(op) = op { op.size() } else { 0 };
         self.changes += rows;
         let is_small = self.changes <= MAX_FIELD_LOCKS.get() && bytes <= rows * MAX_ELEMENT_BYTES;
-        (kind == key.meta.kind && is_small).then_some(())?;
+        (kind == key.meta.kind && is_small && key.name.len() <= MAX_KEY_BYTES).then_some(())?;
         if writes {
             let weight = (rows + (bytes + rows * key.name.len()) / BYTES_PER_WEIGHT) as u16;
             self.claim += Claim { weight, removals: if removes { rows as u16 } else { 0 } };
@@ -92,8 +94,14 @@ impl Members {
         self.has_footprint && !self.needs_whole
     }
 
-    /// Replaces the request for the whole key, if that is safe beside those who hold it now. It fails if it
-    /// cannot tell without rows that are not in memory.
+    /// Whether they can share it with those who hold it now. It fails if it cannot tell without rows that are
+    /// not in memory.
+    pub fn may_narrow(&self, (id, key): (KeyId, &Key), locks: &LockTable) -> Result<bool, Reason> {
+        let is_read = self.claim.weight == 0;
+        Ok(self.may_share() && (is_read || self.has_room(locks.claims_on(id), key)?))
+    }
+
+    /// Replaces the request for the whole key, if it [may](Members::may_narrow).
     pub fn narrow(
         mut self,
         (id, key): (KeyId, &Key),
@@ -101,7 +109,7 @@ impl Members {
         requests: &mut Vec<LockRequest>,
     ) -> Result<(), Reason> {
         let writes = self.claim.weight > 0;
-        if !self.may_share() || writes && !self.has_room(locks.claims_on(id), key)? {
+        if !self.may_narrow((id, key), locks)? {
             return Ok(());
         }
         coverage::reached("a collection is locked by its members");

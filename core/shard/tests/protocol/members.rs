@@ -267,3 +267,49 @@ fn a_large_list_that_is_not_in_memory_keeps_the_order_of_commits() {
     resolves.iter().rev().for_each(|resolve| harness.deliver(resolve));
     assert_eq!(names(&mut harness, List::op(&ListStep::Slice(-3, -1))), "old 1 2");
 }
+
+#[test]
+fn all_who_waited_for_a_collection_to_be_created_then_share_it() {
+    let mut harness = Harness::new();
+    let creator = prepare(&mut harness, zadd(1, "ann"));
+    harness.delay(Kind::Decide);
+    let waiters = ["bob", "cy", "di"].map(|name| send(&mut harness, across(zadd(2, name))));
+    assert!(harness.intercept(Kind::Decide).is_empty());
+    let resolve = decide(&mut harness, &creator);
+    harness.delay(Kind::Decide);
+    harness.deliver(&resolve);
+    let decides = harness.intercept(Kind::Decide);
+    assert_eq!(decides.len(), waiters.len());
+    harness.deliver(&decides);
+    assert_eq!(names(&mut harness, zrange()), "ann bob cy di");
+}
+
+#[test]
+fn a_slow_append_does_not_hold_up_the_others_however_many_pass_it() {
+    let mut harness = with([append("first")]);
+    let slow = prepare(&mut harness, append("slow"));
+    for _ in 0..200 {
+        let many = send(&mut harness, steps("b1", vec![append("quick"); 60]));
+        assert!(harness.is_answered(many));
+        harness.pass(2);
+    }
+    harness.decide(&slow);
+    assert_eq!(names(&mut harness, List::op(&ListStep::Slice(-2, -1))), "quick slow");
+}
+
+#[test]
+fn a_set_is_hot_only_if_writers_meet_on_a_member() {
+    for meet in [false, true] {
+        let mut harness = with([zadd(0, "ann")]);
+        for turn in 0..30 {
+            let first = prepare(&mut harness, zadd(turn, "bob"));
+            let second = send(&mut harness, across(zadd(turn, if meet { "bob" } else { "cy" })));
+            harness.decide(&first);
+            outputs(&mut harness, second);
+            if harness.sent(Kind::Hot) > 0 {
+                break;
+            }
+        }
+        assert_eq!(harness.sent(Kind::Hot) > 0, meet);
+    }
+}

@@ -13,6 +13,8 @@
 //! An *entry* is a score's bytes and then its member. A branch's counts change with nearly every write
 //! and its bounds seldom do, which is why they have a row each.
 
+use smallvec::SmallVec;
+
 use super::Score;
 use crate::{
     Blob, codec,
@@ -52,7 +54,9 @@ pub fn member_row(member: Blob) -> FieldKey {
 }
 
 pub fn entry(score: Score, member: &[u8]) -> Blob {
-    Blob::new(&[&score.to_bytes(), member].concat())
+    let mut entry = SmallVec::<[u8; 64]>::from_slice(&score.to_bytes());
+    entry.extend_from_slice(member);
+    Blob::new(&entry)
 }
 
 /// The score and the member of an entry, or the score in a member's row.
@@ -86,7 +90,7 @@ impl Branch {
         let mut bounds = Vec::with_capacity(16 * children.len());
         for (index, child) in children.iter().enumerate() {
             codec::put_bytes(if index == 0 { &[] } else { &child.low }, &mut bounds);
-            codec::encode_into(&child.number, &mut bounds);
+            codec::put_number(child.number, &mut bounds);
         }
         let counts = pack_counts(children.iter().map(|child| child.count));
         Branch { bounds: Blob::new(&bounds), counts }
@@ -115,7 +119,7 @@ pub fn counts(mut row: &[u8]) -> impl Iterator<Item = u64> {
 
 pub fn pack_counts(counts: impl Iterator<Item = u64>) -> Blob {
     let mut row = Vec::with_capacity(256);
-    counts.for_each(|count| codec::encode_into(&count, &mut row));
+    counts.for_each(|count| codec::put_number(count, &mut row));
     Blob::new(&row)
 }
 

@@ -6,7 +6,9 @@
 //! gone unanswered. That shard is often the anchor, and must load the receipt.
 
 use tallyport_model::{
-    Blob, Clock, Instant, Slot, coverage,
+    Blob, Clock, Instant, Slot,
+    collections::{FieldKey, List, OrderedKind},
+    coverage,
     cpu_cost::CpuCost,
     protocol::{Attempt, CheckStatus, ToCoordinator, ToShard},
 };
@@ -14,7 +16,8 @@ use tallyport_model::{
 use super::{Intent, Intents, PendingLookup};
 use crate::{
     Tuning,
-    locks::{HolderStatus, LockHolder},
+    locks::{HolderStatus, LockHolder, Mode},
+    mvcc::{cache::Cache, key::Key},
     outbox::Letter,
     txn::{context::TxnContext, records::MAX_BACKOFF},
 };
@@ -27,6 +30,8 @@ pub struct Due {
     overdue: Vec<(Option<Instant>, bool, Attempt)>,
     /// Those that readers wait for.
     awaited: Vec<Attempt>,
+    /// Those that keep a list's long tail from being merged.
+    appending: Vec<Attempt>,
     /// Those that an earlier leader logged, that writers wait for, and that it is too soon to push.
     inherited: Vec<Attempt>,
     /// When a sweep may next find anything to do, if nobody waits for any of the intents.
@@ -37,6 +42,18 @@ impl Intent {
     /// Whether it has been pushed in vain for so long that waiting for it is pointless.
     pub(super) fn has_ignored_pushes(&self, now: Instant, tuning: &Tuning) -> bool {
         self.pushed.is_some_and(|(first, _)| first + tuning.stuck <= now)
+    }
+
+    /// Whether it may yet commit before some of the elements in a long tail.
+    fn holds_up_tail(&self, cache: &Cache) -> bool {
+        let has_long_tail = |key: &Key| {
+            let is_long = |header| List::has_long_tail(header, key.value.fields() as u64);
+            key.meta.kind == List::KIND && key.fields.row(&FieldKey::at(0)).is_some_and(is_long)
+        };
+        let mut shared = self.requests.iter().filter(|it| it.mode == Mode::WriteField);
+        self.holder.commits_above.is_some()
+            && self.commit.is_none()
+            && shared.any(|it| has_long_tail(&cache[it.lock.key]))
     }
 }
 
@@ -49,13 +66,19 @@ impl Intents {
         clock: &Clock,
         ctx: &mut TxnContext,
     ) {
-        let Some(intent) = self.open.get_mut(&attempt) else { return };
-        let now = clock.now();
-        let in_flight = intent.lookup.is_some_and(|lookup| lookup.sent + ctx.tuning.resend > now);
+        let Some(intent) = self.open.get(&attempt) else { return };
         let commits_above = intent.holder.commits_above.unwrap_or_default();
         let written = intent.requests.iter().filter(|request| request.mode.writes());
         let mut locks = written.filter_map(|request| ctx.locks.get(&request.lock));
-        if in_flight || !locks.any(|lock| lock.wants_lookup(commits_above)) {
+        if locks.any(|lock| lock.wants_lookup(commits_above)) {
+            self.send_lookup(attempt, clock, ctx);
+        }
+    }
+
+    /// If the attempt is undecided, this sees to it that it commits after the present moment.
+    fn send_lookup(&mut self, attempt: Attempt, clock: &Clock, ctx: &mut TxnContext) {
+        let (Some(intent), now) = (self.open.get_mut(&attempt), clock.now()) else { return };
+        if intent.lookup.is_some_and(|lookup| lookup.sent + ctx.tuning.resend > now) {
             return;
         }
         *ctx.serial += 1;
@@ -92,7 +115,7 @@ impl Intents {
     /// Finds the attempts that have stood too long, whether or not anyone wants their keys.
     pub(in crate::txn) fn find_due(&mut self, now: Instant, ctx: &mut TxnContext) -> Due {
         let (mut overdue, mut awaited, mut stranded) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut inherited, mut next) = (Vec::new(), None::<Instant>);
+        let (mut inherited, mut appending, mut next) = (Vec::new(), Vec::new(), None::<Instant>);
         self.is_patient = false;
         for (&attempt, intent) in &mut self.open {
             let is_troubled = intent.pushed.is_some() || intent.commit.is_some();
@@ -136,15 +159,19 @@ impl Intents {
             if intent.lookup.is_some() {
                 awaited.push(attempt);
             }
+            // mutant: slow_append_is_passed
+            if intent.arrived + ctx.tuning.sweep <= now && intent.holds_up_tail(ctx.cache) {
+                appending.push(attempt);
+            }
         }
         stranded.sort_unstable();
-        Due { stranded, overdue, awaited, inherited, next }
+        Due { stranded, overdue, awaited, appending, inherited, next }
     }
 
     /// Sends the pushes and the lookups that are due.
     pub(in crate::txn) fn ask_anchors(
         &mut self,
-        Due { mut overdue, awaited, inherited, .. }: Due,
+        Due { mut overdue, awaited, appending, inherited, .. }: Due,
         clock: &Clock,
         ctx: &mut TxnContext,
     ) {
@@ -158,6 +185,10 @@ impl Intents {
         }
         for attempt in awaited {
             self.look_up(attempt, clock, ctx);
+        }
+        for attempt in appending.into_iter().take(ctx.tuning.cleanup_budget) {
+            coverage::reached("a list's tail asks to pass a slow append");
+            self.send_lookup(attempt, clock, ctx);
         }
         // The last leader may have taken the Resolve or the Release with it. Asking aborts nothing.
         for attempt in inherited.into_iter().take(ctx.tuning.cleanup_budget) {

@@ -101,6 +101,8 @@ impl Job {
 
     pub(super) fn must_sleep_on(&self, request: &LockRequest, ctx: &TxnContext) -> bool {
         match self.check_lock(request, ctx) {
+            // mutant: waiter_wakes_to_share
+            LockResult::Waits if self.could_share(request, ctx) => false,
             // One that began to wait before its counter existed must wake to ask for delegation.
             LockResult::Waits => {
                 !(self.may_be_delegate() && delegation::is_preferred(request, ctx.locks, ctx.cache))
@@ -108,6 +110,17 @@ impl Job {
             LockResult::Uncertain => request.needs_exact_value,
             LockResult::Granted | LockResult::Crowded | LockResult::Fails(_) => false,
         }
+    }
+
+    /// Whether it asked for a whole collection, as when that was missing, and would now lock only members.
+    fn could_share(&self, request: &LockRequest, ctx: &TxnContext) -> bool {
+        let is_whole = request.lock.field.is_none() && !request.mode.is_on_hash();
+        is_whole
+            && self
+                .plan
+                .members_of(request.lock.key, ctx.cache)
+                .may_narrow((request.lock.key, &ctx.cache[request.lock.key]), ctx.locks)
+                == Ok(true)
     }
 
     pub(super) fn reason_not_to_wait(&self, clock: &Clock, ctx: &TxnContext) -> Option<Refusal> {

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Address, Blob, Clock, HashMap, HashSet, Instant, Threshold, coverage,
+    Address, Blob, Clock, HashMap, HashSet, Instant, Threshold,
+    collections::CollectionKind,
+    coverage,
     cpu_cost::CpuCost,
     protocol::{Attempt, Contention, Refusal, ToCoordinator},
 };
@@ -283,8 +285,14 @@ impl Jobs {
                 || *mode == Mode::Read && ctx.cache.is_recently_written(&ctx.cache[lock.key]);
             let key = &mut ctx.cache[lock.key];
             // A retry keeps a key hot, but does not make it so, or one transaction alone could.
-            let counts =
-                is_unshared && (!job.is_retry || key.heat.rate(job.arrived) >= ctx.tuning.hot);
+            let is_hot = || key.heat.rate(job.arrived) >= ctx.tuning.hot;
+            let mut counts = is_unshared && (!job.is_retry || is_hot());
+            // A set is hot only if writers meet on its members. They cease to once it is their anchor.
+            // mutant: cold_members_make_no_heat
+            if counts && lock.field.is_some() && key.meta.kind != CollectionKind::HASH {
+                let is_met = || must_wait && ctx.locks.get(lock).is_some_and(Lock::is_held);
+                counts = job.is_anchor && is_hot() || is_met();
+            }
             // A counter that everybody adds to needs no anchor, but its flood must be told from others.
             if *mode == Mode::Add
                 && ctx.counters.prepares.is_multiple_of(u64::from(HOT_REMINDER).pow(2))
