@@ -300,6 +300,20 @@ fn a_client_named_all_keys_is_shown_this_node_alone() {
 }
 
 #[test]
+fn stack_exchange_redis_is_never_told_that_a_leader_is_a_replica() {
+    let mut connection = Connection::new(true);
+    let mut send = |line| connection.send(line).replace(&"0".repeat(39), "n");
+    assert!(send("CLUSTER SLOTS").matches("n1").count() > 1);
+    assert!(send("CLUSTER SHARDS").contains("replica "));
+    let nodes = send("CLUSTER NODES");
+    send("CLIENT SETINFO lib-name SE.Redis-game");
+    let slots = send("CLUSTER SLOTS");
+    assert_eq!(["*3 :", "n1", "n2"].map(|it| slots.matches(it).count()), [2, 1, 1], "{slots}");
+    assert!(!send("CLUSTER SHARDS").contains("replica "));
+    assert_eq!(send("CLUSTER NODES"), nodes);
+}
+
+#[test]
 fn a_remembered_reply_is_never_given_for_another_topology_or_protocol() {
     let mut connection = Connection::new(true);
     let changes: [fn(&mut Connection); 6] = [

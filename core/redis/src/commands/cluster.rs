@@ -2,6 +2,7 @@
 //!
 //! In Redis a node is either a master or one master's replica. Here each node leads some shards and
 //! follows others, so `SLOTS` and `SHARDS` give it both roles, and `NODES` calls every node a master.
+//! A client that cannot take both is [shown](Shown) only the leaders.
 
 use std::{cell::RefCell, collections::BTreeMap, fmt::Write, sync::Arc};
 
@@ -76,8 +77,13 @@ fn alone(topology: &Topology) -> Topology {
 }
 
 pub fn reply(format: TopologyFormat, topology: Option<&Topology>, client: &mut Client) -> Result {
+    let shown = match client.sees_one_node {
+        true => Shown::ThisNode,
+        false if client.library_name.starts_with(b"SE.Redis") => Shown::Leaders,
+        false => Shown::All,
+    };
     let (topology, replies) = (joined(topology)?, &mut client.replies);
-    let variant = (format, replies.protocol, client.sees_one_node);
+    let variant = (format, replies.protocol, shown);
     LAST_REPLIES.with_borrow_mut(|cache| {
         replies.append(cache.get_or_write(topology, variant));
     });
@@ -89,8 +95,18 @@ thread_local! {
     static LAST_REPLIES: RefCell<ReplyCache> = RefCell::default();
 }
 
-/// A subcommand, the version of RESP, and whether the client is shown only one node.
-type Variant = (TopologyFormat, Protocol, bool);
+/// Which nodes a client is told of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Shown {
+    All,
+    /// StackExchange.Redis gives each node the role in which `SLOTS` first names it, and sends no write
+    /// to one that it takes for a replica.
+    Leaders,
+    ThisNode,
+}
+
+/// A subcommand, the version of RESP, and the nodes.
+type Variant = (TopologyFormat, Protocol, Shown);
 
 /// The replies for the latest topology. In a large cluster each takes milliseconds to write, and after a
 /// failover every client asks for one.
@@ -119,13 +135,14 @@ impl ReplyCache {
     }
 }
 
-fn write_reply(topology: &Topology, (format, protocol, sees_one_node): Variant) -> Vec<u8> {
-    let topology = if sees_one_node { &alone(topology) } else { topology };
+fn write_reply(topology: &Topology, (format, protocol, shown): Variant) -> Vec<u8> {
+    let topology = if shown == Shown::ThisNode { &alone(topology) } else { topology };
     let replies = &mut Replies::default();
     replies.protocol = protocol;
+    let most = if shown == Shown::Leaders { 1 } else { usize::MAX };
     match format {
-        TopologyFormat::Slots => slots(topology, replies),
-        TopologyFormat::Shards => shards(topology, replies),
+        TopologyFormat::Slots => slots(topology, most, replies),
+        TopologyFormat::Shards => shards(topology, most, replies),
         TopologyFormat::Nodes => replies.verbatim(&nodes(topology)),
         TopologyFormat::Info => replies.verbatim(&info(topology)),
         TopologyFormat::MyId => replies.bulk(node_name(topology.me.id)),
@@ -133,7 +150,8 @@ fn write_reply(topology: &Topology, (format, protocol, sees_one_node): Variant) 
     replies.take_back(0)
 }
 
-fn slots(topology: &Topology, replies: &mut Replies) {
+/// Each shard has at most so many nodes, of which its leader is the first.
+fn slots(topology: &Topology, most: usize, replies: &mut Replies) {
     let entries = NodeEntries::new(topology, replies, |node, (host, port), _, replies| {
         replies.array(4);
         replies.bulk(host);
@@ -144,7 +162,7 @@ fn slots(topology: &Topology, replies: &mut Replies) {
     replies.array(topology.leaders.len());
     let mut nodes = Vec::new();
     for (shard, first, last) in ranges(topology) {
-        nodes.extend(entries.of(topology, shard));
+        nodes.extend(entries.of(topology, shard).take(most));
         replies.array(2 + nodes.len());
         replies.integer(first.into());
         replies.integer(last.into());
@@ -152,7 +170,7 @@ fn slots(topology: &Topology, replies: &mut Replies) {
     }
 }
 
-fn shards(topology: &Topology, replies: &mut Replies) {
+fn shards(topology: &Topology, most: usize, replies: &mut Replies) {
     let entries = NodeEntries::new(topology, replies, |node, (host, port), role, replies| {
         replies.map(7);
         replies.entry("id", node_name(node));
@@ -168,7 +186,7 @@ fn shards(topology: &Topology, replies: &mut Replies) {
     replies.array(topology.leaders.len());
     let mut nodes = Vec::new();
     for (shard, first, last) in ranges(topology) {
-        nodes.extend(entries.of(topology, shard));
+        nodes.extend(entries.of(topology, shard).take(most));
         replies.map(2);
         replies.bulk("slots");
         replies.array(2);
