@@ -106,6 +106,9 @@ pub struct Options {
     /// peak: nothing but trades, and no reads
     #[arg(long, help_heading = "Traffic")]
     pub trades_only: bool,
+    /// peak: each sale also writes a price index, a leaderboard and a list of events
+    #[arg(long, help_heading = "Traffic")]
+    pub indexed: bool,
     /// peak: draw half of the players from those whose keys are in the first so many slots
     #[arg(long, help_heading = "Traffic", value_name = "SLOTS", value_parser = value_parser!(u16).range(1..=16384))]
     pub crowd: Option<u16>,

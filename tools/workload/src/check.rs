@@ -151,6 +151,10 @@ fn ask_outcomes(
                 promises.listed.push(item);
                 return None;
             }
+            Entry::Sold { mark } => {
+                promises.sales.push(mark);
+                return None;
+            }
             Entry::SoldOut { product } => {
                 promises.sold_out.insert(product);
                 return None;

@@ -13,6 +13,8 @@ pub struct Promises {
     /// Products and their serial numbers.
     pub serials: Vec<(u32, u32)>,
     pub sold_out: BTreeSet<u32>,
+    /// The marks of the events that sales have left.
+    pub sales: Vec<u64>,
     /// The items that the runs tried to list. Each generator looks for its own.
     #[serde(skip)]
     pub listed: Vec<u32>,
@@ -24,6 +26,7 @@ impl Promises {
         for part in parts {
             all.serials.extend(part.serials);
             all.sold_out.extend(part.sold_out);
+            all.sales.extend(part.sales);
         }
         all
     }

@@ -55,6 +55,10 @@ pub enum Entry {
     Listed {
         item: u32,
     },
+    /// A sale was acknowledged, whose event has this mark.
+    Sold {
+        mark: u64,
+    },
 }
 
 impl Series {
@@ -121,6 +125,10 @@ impl Recorder {
         self.last += self.step;
         let id = Id { near, millis: self.began.elapsed().as_millis() as u64, nth: self.last };
         (id, self.series.spell(id))
+    }
+
+    pub fn spell(&self, id: Id) -> Word {
+        self.series.spell(id)
     }
 
     pub fn note(&mut self, entry: &Entry) -> Result<()> {

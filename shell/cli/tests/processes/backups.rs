@@ -67,6 +67,28 @@ fn a_snapshot_stands_still_and_ends_with_its_connection() {
 }
 
 #[test]
+fn sales_keep_their_index_their_leaderboard_and_their_events_in_step_in_a_backup_too() {
+    let (source, target) = (Cluster::start(3), Cluster::start(1));
+    succeeds(source.workload("load peak --players 300"));
+    let sales = "peak --indexed --async --rate 1500 --duration 5 --give-up 60";
+    let mut traffic = Traffic::start(&source, sales);
+    traffic.await_second(2);
+    run(backup(&source, &source.path("backup")));
+    traffic.finish();
+    run(restore(&target, &source.path("backup")));
+    for cluster in [&source, &target] {
+        let findings = succeeds(cluster.workload("check peak"))["findings"].to_string();
+        assert!(findings.contains("leaderboard"), "{findings}");
+    }
+
+    let mut session = Session::open(source.host(0));
+    session.expect("TXN theft ZINCRBY peak:{leaderboard} 1 0", "[committed []]");
+    assert!(fails(source.workload("check peak")).contains("failed on leaderboard"));
+    session.expect("LTRIM peak:{events} 1 -1", "OK");
+    assert!(fails(source.workload("check peak")).contains("1 acknowledged sales have no event"));
+}
+
+#[test]
 fn a_backup_taken_under_load_is_restored_into_a_cluster_of_another_size() {
     let (source, target) = (Cluster::start(3), Cluster::start(1));
     succeeds(source.workload("load peak --players 300"));

@@ -6,6 +6,7 @@
 //! Four arbitrary wallets can hold any sum, so a torn snapshot of them would pass unnoticed. A few of
 //! the payouts and snapshots therefore go to *circles*: four wallets that only ever pay each other.
 
+mod indexes;
 mod item_search;
 mod item_sums;
 mod market;
@@ -19,7 +20,7 @@ use super::{
 use crate::{
     args::{Options, Share},
     dataset::Dataset,
-    findings::Findings,
+    findings::{Findings, Promises},
     record::Entry,
     tag::Tag,
     wire::{Cluster, Command, Ending, Reply, Word, number, parse},
@@ -48,6 +49,7 @@ pub struct Peak {
     players: Popularity,
     market: Market,
     trades_only: bool,
+    is_indexed: bool,
 }
 
 pub enum Job {
@@ -57,6 +59,8 @@ pub enum Job {
         from: Endpoint,
         to: Endpoint,
         hot: bool,
+        /// The mark of its event, if it is a sale that has one.
+        event: Option<u64>,
     },
     Payout {
         hot: bool,
@@ -84,6 +88,7 @@ impl Economy for Peak {
             players,
             market: Market::new(dataset.players),
             trades_only: options.trades_only,
+            is_indexed: options.indexed,
         }
     }
 
@@ -173,12 +178,14 @@ impl Economy for Peak {
         Call::read(player, Command::new(&[verb, &key]), job)
     }
 
-    fn judge(&self, job: Job, mut reply: Reply, _: &mut Lane) -> Result<Verdict<Job>> {
+    fn judge(&self, job: Job, mut reply: Reply, lane: &mut Lane) -> Result<Verdict<Job>> {
         match job {
-            Job::Move { item, from, to, hot } => {
+            Job::Move { item, from, to, hot, event } => {
                 return Ok(match reply.ending()? {
                     Ending::Committed { .. } => {
                         self.market.put(item, to);
+                        // If the record cannot be written, its next flush ends the run.
+                        event.map(|mark| lane.recorder.note(&Entry::Sold { mark }));
                         Verdict::committed(hot)
                     }
                     // Someone else moved the item, and we no longer know where it is.
@@ -214,6 +221,10 @@ impl Economy for Peak {
         }
     }
 
+    fn audit(&self, cluster: &Cluster, promises: Promises, findings: &mut Findings) {
+        indexes::audit(cluster, promises.sales, findings);
+    }
+
     fn audit_bulk(
         &self,
         cluster: &Cluster,
@@ -241,7 +252,7 @@ impl Peak {
         let price = price(lane);
         call.charge(buyer, price);
         call.pay(seller, price);
-        Some(call)
+        Some(self.index(call, (item, seller, price), lane))
     }
 
     fn list(&self, lane: &mut Lane) -> Option<Call<Job>> {
@@ -264,7 +275,16 @@ impl Peak {
         call.charge(buyer, price + FEE);
         call.pay(seller, price);
         call.pay(Tag::new(FEE_ACCOUNT, lane.rng.random_range(0..FEE_ACCOUNTS)), FEE);
-        Some(call)
+        Some(self.index(call, (item, seller, price), lane))
+    }
+
+    /// With `--indexed`, adds what a studio records of this item's sale by this seller at this price.
+    fn index(&self, mut call: Call<Job>, sale: (u32, Tag, i64), lane: &Lane) -> Call<Job> {
+        let mark = self.is_indexed.then(|| indexes::add_sale(&mut call, sale, lane));
+        if let Job::Move { event, .. } = &mut call.job {
+            *event = mark;
+        }
+        call
     }
 
     fn payout(&self, lane: &mut Lane) -> Call<Job> {
@@ -288,7 +308,8 @@ impl Peak {
         to: Endpoint,
     ) -> Call<Job> {
         let hot = [from.player(), to.player()].contains(&self.players.hottest());
-        let mut call = Call::transaction(lane, home, Job::Move { item, from, to, hot });
+        let mut call =
+            Call::transaction(lane, home, Job::Move { item, from, to, hot, event: None });
         let field = number(item);
         match from {
             Endpoint::Held(player) => {
