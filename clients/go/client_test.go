@@ -208,3 +208,17 @@ func TestAWaitForTheFeedLeavesThePoolToOthers(t *testing.T) {
 	fails(t, err, "ERR final")
 	fails(t, <-waited, "ERR final")
 }
+
+func TestSetsSortedSetsListsLifetimesScriptsAndNotesHaveTheirClauses(t *testing.T) {
+	client := connect(t, "HOSTS", Options{})
+	script := "return redis.call('LPOP', KEYS[1]) .. ARGV[1] .. redis.call('PEXPIRETIME', KEYS[2])"
+	sha := must(client.Insist(background, "SCRIPT", "LOAD", script)).(string)
+	every := Near("go:s").SAdd("go:s", "a").SAdd("go:s", "b").SRem("go:s", "b").
+		RequireMember("go:s", "a", Exists()).RequireMember("go:s", "b", Absent()).
+		ZAdd("go:z", 1.5, "a").ZIncrBy("go:z", 2, "a").ZAdd("go:z", 1e300, "b").ZRem("go:z", "b").
+		RequireScore("go:z", "a", Above(3)).RequireScore("go:z", "b", Absent()).ZScore("go:z", "a").
+		RPush("go:l", "x").RPush("go:l", "y").
+		Expire("go:z", time.Minute).Persist("go:z").Eval(script, []string{"go:l", "go:z"}, "1").
+		ExpireAt("go:s", time.UnixMilli(9e12+1)).EvalSha(sha, []string{"go:l", "go:s"}, "2").Note("why")
+	equal(t, must(client.Run(background, every)).Values, []any{"3.5", "x1-1", "y29000000000001"})
+}

@@ -3,6 +3,7 @@ package tallyport
 import (
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/google/uuid"
 )
@@ -116,6 +117,85 @@ func (t Transaction) HAdd(key, field string, amount int64) Transaction {
 // HGet reads a hash's field into the outcome.
 func (t Transaction) HGet(key, field string) Transaction { return t.Clause("HGET", key, field) }
 
+// RequireMember aborts the transaction unless the set's member passes Exists or Absent.
+func (t Transaction) RequireMember(key, member string, test Test) Transaction {
+	return t.Clause("SIF", key, member).Clause(test.words...)
+}
+
+// SAdd adds a member to a set.
+func (t Transaction) SAdd(key, member string) Transaction {
+	return t.Clause("SADD", key, member)
+}
+
+// SRem removes a member from a set.
+func (t Transaction) SRem(key, member string) Transaction {
+	return t.Clause("SREM", key, member)
+}
+
+// RequireScore aborts the transaction unless the member's score passes the test. Every comparison is of numbers.
+func (t Transaction) RequireScore(key, member string, test Test) Transaction {
+	return t.Clause("ZIF", key, member).Clause(test.words...)
+}
+
+// ZAdd gives a member of a sorted set its score.
+func (t Transaction) ZAdd(key string, score float64, member string) Transaction {
+	return t.Clause("ZADD", key, fraction(score), member)
+}
+
+// ZIncrBy adds to a member's score, and returns no value.
+func (t Transaction) ZIncrBy(key string, amount float64, member string) Transaction {
+	return t.Clause("ZINCRBY", key, fraction(amount), member)
+}
+
+// ZRem removes a member from a sorted set.
+func (t Transaction) ZRem(key, member string) Transaction {
+	return t.Clause("ZREM", key, member)
+}
+
+// ZScore reads a member's score into the outcome.
+func (t Transaction) ZScore(key, member string) Transaction {
+	return t.Clause("ZSCORE", key, member)
+}
+
+// RPush appends to a list. It returns no value, so many transactions can do it at once.
+func (t Transaction) RPush(key, element string) Transaction {
+	return t.Clause("RPUSH", key, element)
+}
+
+// Expire gives a key a lifetime, in whole milliseconds. Put it after the clause that makes the key.
+func (t Transaction) Expire(key string, lifetime time.Duration) Transaction {
+	return t.Clause("PEXPIRE", key, decimal(lifetime.Milliseconds()))
+}
+
+// ExpireAt makes a key expire at a time.
+func (t Transaction) ExpireAt(key string, at time.Time) Transaction {
+	return t.Clause("PEXPIREAT", key, decimal(at.UnixMilli()))
+}
+
+// Persist takes away a key's lifetime.
+func (t Transaction) Persist(key string) Transaction {
+	return t.Clause("PERSIST", key)
+}
+
+// Eval runs a script. What it returns is one of the outcome's values.
+func (t Transaction) Eval(script string, keys []string, arguments ...string) Transaction {
+	return t.Clause("EVAL", script).counted(keys).counted(arguments)
+}
+
+// EvalSha runs a script that has been loaded.
+func (t Transaction) EvalSha(sha string, keys []string, arguments ...string) Transaction {
+	return t.Clause("EVALSHA", sha).counted(keys).counted(arguments)
+}
+
+// Note says what the transaction is for, which history shows. A transaction can have one.
+func (t Transaction) Note(text string) Transaction {
+	return t.Clause("NOTE", text)
+}
+
+func (t Transaction) counted(words []string) Transaction {
+	return t.Clause(strconv.Itoa(len(words))).Clause(words...)
+}
+
 // An Outcome is how a transaction ended. It is durable, and the same for ever from any node.
 type Outcome struct {
 	// Committed says that all of it happened. Otherwise none of it did or ever will.
@@ -144,3 +224,5 @@ func toOutcome(reply any) (Outcome, error) {
 }
 
 func decimal(n int64) string { return strconv.FormatInt(n, 10) }
+
+func fraction(n float64) string { return strconv.FormatFloat(n, 'g', -1, 64) }

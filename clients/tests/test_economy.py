@@ -173,3 +173,22 @@ def test_a_players_name_cannot_give_a_claimed_item_the_id_of_a_looted_one(econom
     terminal.run("db TXN {mace}stock HADD drop:{mace} left 1; loot bob mace-1 +1; reward one-welcome 1 10")
     assert race(terminal, ["claim mace-claim 1 mace 10"]) == 1
     assert owners(redis, "mace-1") == ["inv:{bob}"]
+
+
+def test_sales_that_race_two_relays_are_ranked_exactly_and_every_event_is_handed_on(economy):
+    redis, terminal = economy
+    redis.delete("top-sellers", "outbox")
+    sales = [(f"sale-{buyer}-{turn}", buyer, f"p{turn}", turn + 1) for turn in range(4) for buyer in PLAYERS]
+    terminal.run("""relay() {
+        for _ in 1 2 3 4 5 6; do
+            batch=$(db LRANGE outbox 0 4 | sed -n 's/^[0-9]*) "\\(.*\\)"$/\\1/p')
+            [[ -z $batch ]] || { echo "$batch" >>relayed; delivered "$(head -n 1 <<<"$batch")" "$(wc -l <<<"$batch")" >/dev/null; }
+        done
+    }""")
+    commands = ["sell {} {} {} {}".format(*sale) for sale in sales]
+    assert race(terminal, [*commands[:24], "relay", "relay", *commands[24:]]) == len(sales)
+    terminal.run("relay; relay")
+    assert not redis.exists("outbox")
+    assert set(terminal.run("cat relayed").splitlines()) == {f"{id} {seller} {price}" for id, _, seller, price in sales}
+    assert redis.zrevrange("top-sellers", 0, -1, withscores=True) == [(f"p{turn}", 12 * (turn + 1)) for turn in (3, 2, 1, 0)]
+    assert_no_coin_was_made_or_lost(redis)

@@ -414,3 +414,19 @@ def test_a_long_wait_for_the_feed_is_not_taken_for_a_frozen_node(own_cluster):
     with Client(own_cluster.hosts) as client:
         client.insist("HISTORY", "ENABLE", 3600)
         assert client.insist("CHANGES", "NOW", "BLOCK", 0)[1] == []
+
+
+def test_sets_sorted_sets_lists_lifetimes_scripts_and_notes_have_their_clauses(cluster):
+    script = "return redis.call('LPOP', KEYS[1]) .. ARGV[1] .. redis.call('PEXPIRETIME', KEYS[2])"
+    every = Transaction.near("py:s").sadd("py:s", "a").sadd("py:s", "b").srem("py:s", "b")
+    every = every.require_member("py:s", "a", "exists").require_member("py:s", "b", "absent")
+    every = every.zadd("py:z", 1.5, "a").zincrby("py:z", 2, "a").zadd("py:z", float("-inf"), "b").zrem("py:z", "b")
+    every = every.require_score("py:z", "a", ">", 3.25).require_score("py:z", "b", "absent").zscore("py:z", "a")
+    every = every.rpush("py:l", "x").rpush("py:l", "y").note("why")
+    every = every.expire("py:z", 99).pexpire("py:z", 99_000).persist("py:z").eval(script, ["py:l", "py:z"], [1])
+    every = every.expireat("py:s", 9 * 10**9).pexpireat("py:s", 9 * 10**12 + 1)
+    with Client(cluster.hosts, decode_responses=True) as client:
+        every = every.evalsha(cluster.redis.script_load(script), ["py:l", "py:s"], [2])
+        assert client.run(every) == Outcome(True, ("3.5", "x1-1", "y29000000000001"))
+    with pytest.raises(TypeError, match="not one string"):
+        every.eval(script, "py:l")

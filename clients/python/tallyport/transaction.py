@@ -5,12 +5,14 @@ from __future__ import annotations
 import secrets
 import time
 import uuid
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 MAX_ID_BYTES = 128
 COMPARISONS = {"==": "EQ", "!=": "NE", "<": "LT", "<=": "LE", ">": "GT", ">=": "GE"}
 
 Value = str | bytes | int
+Score = int | float
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,63 @@ class Transaction:
     def hget(self, key: str, field: str) -> Transaction:
         return self._with("HGET", key, field)
 
+    def require_member(self, key: str, member: Value, test: str) -> Transaction:
+        """A guard on a set. `test` is "exists" or "absent"."""
+        return self._with("SIF", key, member, *guard(test, None))
+
+    def sadd(self, key: str, member: Value) -> Transaction:
+        return self._with("SADD", key, member)
+
+    def srem(self, key: str, member: Value) -> Transaction:
+        return self._with("SREM", key, member)
+
+    def require_score(self, key: str, member: Value, test: str, score: Score | None = None) -> Transaction:
+        """A guard on a sorted set. It is like `require`, but every comparison is of numbers."""
+        return self._with("ZIF", key, member, *guard(test, None if score is None else str(score)))
+
+    def zadd(self, key: str, score: Score, member: Value) -> Transaction:
+        return self._with("ZADD", key, str(score), member)
+
+    def zincrby(self, key: str, amount: Score, member: Value) -> Transaction:
+        return self._with("ZINCRBY", key, str(amount), member)
+
+    def zrem(self, key: str, member: Value) -> Transaction:
+        return self._with("ZREM", key, member)
+
+    def zscore(self, key: str, member: Value) -> Transaction:
+        return self._with("ZSCORE", key, member)
+
+    def rpush(self, key: str, element: Value) -> Transaction:
+        """Appends to a list, and returns nothing, so that many transactions can do it at once."""
+        return self._with("RPUSH", key, element)
+
+    def expire(self, key: str, seconds: int) -> Transaction:
+        """Like the next four, it does nothing to a missing key, so put it after the clause that makes the key."""
+        return self._with("EXPIRE", key, seconds)
+
+    def pexpire(self, key: str, milliseconds: int) -> Transaction:
+        return self._with("PEXPIRE", key, milliseconds)
+
+    def expireat(self, key: str, unix_seconds: int) -> Transaction:
+        return self._with("EXPIREAT", key, unix_seconds)
+
+    def pexpireat(self, key: str, unix_milliseconds: int) -> Transaction:
+        return self._with("PEXPIREAT", key, unix_milliseconds)
+
+    def persist(self, key: str) -> Transaction:
+        return self._with("PERSIST", key)
+
+    def eval(self, script: str, keys: Sequence[str] = (), arguments: Sequence[Value] = ()) -> Transaction:
+        """Runs a script. What it returns is one of the outcome's values."""
+        return self._with("EVAL", script, *counted(keys), *counted(arguments))
+
+    def evalsha(self, sha: str, keys: Sequence[str] = (), arguments: Sequence[Value] = ()) -> Transaction:
+        return self._with("EVALSHA", sha, *counted(keys), *counted(arguments))
+
+    def note(self, text: str) -> Transaction:
+        """Says what the transaction is for, which history shows. A transaction can have one."""
+        return self._with("NOTE", text)
+
     def _with(self, *clause: Value) -> Transaction:
         return Transaction(self.id, (*self.clauses, clause))
 
@@ -109,6 +168,12 @@ def guard(test: str, value: Value | None) -> tuple[Value, ...]:
     if test in COMPARISONS and value is not None:
         return (COMPARISONS[test], value)
     raise ValueError(f"a test is 'exists', 'absent', or one of {' '.join(COMPARISONS)} with a value")
+
+
+def counted(words: Sequence[Value]) -> tuple[Value, ...]:
+    if isinstance(words, str | bytes):
+        raise TypeError("a script's keys and its arguments are each a list, and not one string")
+    return (len(words), *words)
 
 
 def hash_tag(key: str) -> str:

@@ -22,6 +22,12 @@ export type Guard =
   | [test: "==" | "!=", value: Value]
   | [test: "<" | "<=" | ">" | ">=", value: Integer];
 
+/** A member's score in a sorted set. */
+export type Score = number | bigint;
+
+/** A test of a score. Every comparison is of numbers. */
+export type ScoreGuard = [test: "exists" | "absent"] | [test: keyof typeof COMPARISONS, score: Score];
+
 export type AbortReason =
   "guard" | "overflow" | "notinteger" | "wrongtype" | "toolarge" | "watch" | "error" | "fenced";
 
@@ -107,6 +113,80 @@ export class Transaction {
     return this.#with("HGET", key, field);
   }
 
+  /** Aborts the transaction unless the set has the member, or unless it lacks it. */
+  requireMember(key: Key, member: Value, test: "exists" | "absent"): Transaction {
+    return this.#with("SIF", key, member, ...guardWords([test]));
+  }
+
+  sadd(key: Key, member: Value): Transaction {
+    return this.#with("SADD", key, member);
+  }
+
+  srem(key: Key, member: Value): Transaction {
+    return this.#with("SREM", key, member);
+  }
+
+  /** Aborts the transaction unless the member's score in the sorted set passes the test. */
+  requireScore(key: Key, member: Value, ...[test, score]: ScoreGuard): Transaction {
+    return this.#with("ZIF", key, member, ...guardWords([test, score?.toString()]));
+  }
+
+  zadd(key: Key, score: Score, member: Value): Transaction {
+    return this.#with("ZADD", key, score.toString(), member);
+  }
+
+  zincrby(key: Key, amount: Score, member: Value): Transaction {
+    return this.#with("ZINCRBY", key, amount.toString(), member);
+  }
+
+  zrem(key: Key, member: Value): Transaction {
+    return this.#with("ZREM", key, member);
+  }
+
+  zscore(key: Key, member: Value): Transaction {
+    return this.#with("ZSCORE", key, member);
+  }
+
+  /** Appends to a list, and returns nothing, so that many transactions can do it at once. */
+  rpush(key: Key, element: Value): Transaction {
+    return this.#with("RPUSH", key, element);
+  }
+
+  /** Like the next four, it does nothing to a missing key, so put it after the clause that makes the key. */
+  expire(key: Key, seconds: Integer): Transaction {
+    return this.#with("EXPIRE", key, seconds);
+  }
+
+  pexpire(key: Key, milliseconds: Integer): Transaction {
+    return this.#with("PEXPIRE", key, milliseconds);
+  }
+
+  expireAt(key: Key, unixSeconds: Integer): Transaction {
+    return this.#with("EXPIREAT", key, unixSeconds);
+  }
+
+  pexpireAt(key: Key, unixMilliseconds: Integer): Transaction {
+    return this.#with("PEXPIREAT", key, unixMilliseconds);
+  }
+
+  persist(key: Key): Transaction {
+    return this.#with("PERSIST", key);
+  }
+
+  /** Runs a script. What it returns is one of the outcome's values, so it should return a string or nil. */
+  eval(script: string, keys: readonly Key[] = [], args: readonly Value[] = []): Transaction {
+    return this.#with("EVAL", script, keys.length, ...keys, args.length, ...args);
+  }
+
+  evalSha(sha: string, keys: readonly Key[] = [], args: readonly Value[] = []): Transaction {
+    return this.#with("EVALSHA", sha, keys.length, ...keys, args.length, ...args);
+  }
+
+  /** Says what the transaction is for, which history shows. A transaction can have one. */
+  note(text: Key): Transaction {
+    return this.#with("NOTE", text);
+  }
+
   #with(...clause: Value[]): Transaction {
     const longer = new Transaction(this.id);
     longer.#clauses = [...this.#clauses, ...clause.map(toArgument)];
@@ -129,7 +209,7 @@ export function toOutcome<Read extends Key>(reply: unknown): Outcome<Read> {
   throw new TypeError(`not an outcome: ${reply}`);
 }
 
-function guardWords([test, value]: Guard): Value[] {
+function guardWords([test, value]: [test: Guard[0], value?: Value | undefined]): Value[] {
   if (test === "exists" || test === "absent") return [test.toUpperCase()];
   if (test in COMPARISONS && value !== undefined) return [COMPARISONS[test], value];
   throw new TypeError('a test is "exists", "absent", or one of == != < <= > >= with a value');

@@ -176,3 +176,19 @@ test("closing waits for the calls that are under way, and takes no more", async 
   assert.deepEqual(outcome, FIRST);
   await assert.rejects(client.peek("any"), /closed/);
 });
+
+test("sets, sorted sets, lists, lifetimes, scripts and notes have their clauses", async (context) => {
+  const client = open(context, HOSTS);
+  const script = "return redis.call('LPOP', KEYS[1]) .. ARGV[1] .. redis.call('PEXPIRETIME', KEYS[2])";
+  const sha = (await client.insist("SCRIPT", "LOAD", script)) as string;
+  const every = Transaction.near("ts:s")
+    .sadd("ts:s", "a").sadd("ts:s", "b").srem("ts:s", "b")
+    .requireMember("ts:s", "a", "exists").requireMember("ts:s", "b", "absent")
+    .zadd("ts:z", 1.5, "a").zincrby("ts:z", 2n, "a").zadd("ts:z", -Infinity, "b").zrem("ts:z", "b")
+    .requireScore("ts:z", "a", ">", 3.25).requireScore("ts:z", "b", "absent").zscore("ts:z", "a")
+    .rpush("ts:l", "x").rpush("ts:l", "y")
+    .expire("ts:z", 99).pexpire("ts:z", 99_000).persist("ts:z").eval(script, ["ts:l", "ts:z"], [1])
+    .expireAt("ts:s", 9e9).pexpireAt("ts:s", 9e12 + 1).evalSha(sha, ["ts:l", "ts:s"], [2])
+    .note("why");
+  assert.deepEqual(await client.run(every), { committed: true, values: ["3.5", "x1-1", "y29000000000001"] });
+});

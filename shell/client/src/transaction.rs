@@ -1,5 +1,7 @@
 //! Builds a `TXN` command and reads its final reply.
 
+use std::time::{Duration, SystemTime};
+
 use redis::{Cmd, FromRedisValue, ParsingError, ToSingleRedisArg, Value};
 
 /// One transaction under one ID. Clauses run in the order in which they are added.
@@ -121,6 +123,82 @@ impl Transaction {
         self.with(("HGET", key, field))
     }
 
+    /// Adds a guard on a member of a set, which takes only [`Test::Exists`] or [`Test::Absent`].
+    pub fn require_member(self, key: &str, member: &str, test: Test) -> Transaction {
+        self.with(("SIF", key, member)).with_test(test)
+    }
+
+    /// Adds a member to a set.
+    pub fn sadd(self, key: &str, member: &str) -> Transaction {
+        self.with(("SADD", key, member))
+    }
+
+    /// Removes a member from a set.
+    pub fn srem(self, key: &str, member: &str) -> Transaction {
+        self.with(("SREM", key, member))
+    }
+
+    /// Adds a guard on a member's score in a sorted set. Every comparison is of numbers.
+    pub fn require_score(self, key: &str, member: &str, test: Test) -> Transaction {
+        self.with(("ZIF", key, member)).with_test(test)
+    }
+
+    /// Gives a member of a sorted set its score.
+    pub fn zadd(self, key: &str, score: f64, member: &str) -> Transaction {
+        self.with(("ZADD", key, score, member))
+    }
+
+    /// Adds to a member's score. A missing one counts as 0.
+    pub fn zincrby(self, key: &str, amount: f64, member: &str) -> Transaction {
+        self.with(("ZINCRBY", key, amount, member))
+    }
+
+    /// Removes a member from a sorted set.
+    pub fn zrem(self, key: &str, member: &str) -> Transaction {
+        self.with(("ZREM", key, member))
+    }
+
+    /// Reads a member's score. The value comes in [`Outcome::Committed`].
+    pub fn zscore(self, key: &str, member: &str) -> Transaction {
+        self.with(("ZSCORE", key, member))
+    }
+
+    /// Appends to a list. It returns nothing, so many transactions can do it at once.
+    pub fn rpush(self, key: &str, element: impl ToSingleRedisArg) -> Transaction {
+        self.with(("RPUSH", key, element))
+    }
+
+    /// Gives a key a lifetime, in whole milliseconds. Put it after the clause that makes the key.
+    pub fn expire(self, key: &str, lifetime: Duration) -> Transaction {
+        self.with(("PEXPIRE", key, lifetime.as_millis().to_string()))
+    }
+
+    /// Makes a key expire at a time.
+    pub fn expire_at(self, key: &str, at: SystemTime) -> Transaction {
+        let since = at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        self.with(("PEXPIREAT", key, since.as_millis().to_string()))
+    }
+
+    /// Takes away a key's lifetime.
+    pub fn persist(self, key: &str) -> Transaction {
+        self.with(("PERSIST", key))
+    }
+
+    /// Runs a script. What it returns comes in [`Outcome::Committed`].
+    pub fn eval(self, script: &str, keys: &[&str], arguments: &[&str]) -> Transaction {
+        self.with(("EVAL", script, keys.len(), keys, arguments.len(), arguments))
+    }
+
+    /// Runs a script that has been loaded.
+    pub fn eval_sha(self, sha: &str, keys: &[&str], arguments: &[&str]) -> Transaction {
+        self.with(("EVALSHA", sha, keys.len(), keys, arguments.len(), arguments))
+    }
+
+    /// Says what the transaction is for, which history shows. A transaction can have one.
+    pub fn note(self, text: &str) -> Transaction {
+        self.with(("NOTE", text))
+    }
+
     fn with_test(self, test: Test) -> Transaction {
         match test {
             Test::Exists => self.with("EXISTS"),
@@ -174,6 +252,31 @@ fn hash_tag(key: &str) -> &str {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_further_clause_has_the_words_that_txn_takes() {
+        let (second, id) = (Duration::from_secs(1), Transaction::with_id("id"));
+        let all = (id.require_member("s", "m", Test::Absent).sadd("s", "m").srem("s", "n"))
+            .require_score("z", "m", Test::AtMost(2))
+            .zadd("z", 1.5, "m")
+            .zincrby("z", f64::INFINITY, "m")
+            .zrem("z", "n")
+            .zscore("z", "m")
+            .rpush("l", "e")
+            .expire("s", second)
+            .expire_at("z", SystemTime::UNIX_EPOCH + second)
+            .persist("l")
+            .eval("src", &["k"], &["a", "b"])
+            .eval_sha("sha", &[], &[])
+            .note("why");
+        let packed = String::from_utf8(all.command().get_packed_command()).unwrap();
+        assert_eq!(
+            Vec::from_iter(packed.lines().skip(2).step_by(2)).join(" "),
+            "TXN id SIF s m ABSENT SADD s m SREM s n ZIF z m LE 2 ZADD z 1.5 m ZINCRBY z inf m ZREM z n \
+             ZSCORE z m RPUSH l e PEXPIRE s 1000 PEXPIREAT z 1000 PERSIST l EVAL src 1 k 2 a b \
+             EVALSHA sha 0 0 NOTE why"
+        );
+    }
 
     #[test]
     fn an_id_lives_beside_its_key_and_fits_the_limit() {
