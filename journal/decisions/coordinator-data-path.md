@@ -1,7 +1,7 @@
 # The coordinator's data path
 
 **Conclusion.** A simple read has a seat in its turn's wave, even if it has several shards. Any other request has one call, whose steps stay in one buffer. What a message needs of its shard is in one cache line and a half.
-In a busy fleet, a trade and its five reads cost the coordinator 19,300 instructions, 306 misses of the instruction cache and 222 of a data cache of 1 MB. The aim was 12,000 and 150, and it was missed. The last section says what stands in the way.
+In a busy fleet, a trade and its five reads cost the coordinator 19,300 instructions, 306 misses of the instruction cache and 222 of a data cache of 1 MB. The aim was 12,000 and 150, and it was missed. The last section says what stands in the way. [A later pass](read-copies.md) removed the copies of an answer.
 
 ## The problem
 
@@ -64,7 +64,7 @@ There is still one commit protocol. A write's start, its last vote and its decis
 - **Gathered arrivals first took their time from the moment they were started.** A node that stood still in between would have given an abandoned write a fresh deadline. This was found by reading, before it landed, and each arrival now keeps its time.
 - **I expected the compact tables and the seats for several shards to reach 14,000.** They reached 19,300. An `MGET` in a seat still costs about 2,000, and staging the prefetch of a reply's write costs 400 more than it did.
 - **Transitions in place of `Write::poll`** were not built. Its checks before a phase take about 25 instructions, and the rest is encoding and routes, which any transition would need too.
-- **Asking a follower for a leader on the coordinator's own node** was not built. A round takes the quicker of two followers and serves all of the node's workers. One follower would have a longer tail, and asking both takes more messages than the rounds do, with two shards on each worker.
+- **Asking a follower for a leader on the coordinator's own node** pays [only among three nodes](read-copies.md).
 - **A page of `SCAN` that ended by time alone** changed what a small cluster returns after a stall, which six of 300 seeds noticed. It now also needs to have crossed 64 shards.
 
 ## What is left
@@ -87,9 +87,8 @@ The profile is flat. These are its functions, roughly grouped, for each trade in
 
 In order of what they should gain:
 
-1. **Answer into the session's buffer.** An answer is an allocation and a copy, and passes through two lists of effects. That is about 1,500 instructions and a quarter of the data misses.
-2. **Encode a record's fixed fields with one check of capacity, and straight into its frame.** Each field now costs about nine instructions, and the record is then copied.
-3. **Let the session group a write's steps.** It knows each step's slot and summary as it writes them. `Parts::group` works both out again.
-4. **Shorten a write.** A call is about 240 bytes and a write 500 more, where the prototype's call has 128. A write could have a seat as a read does, but then the commit protocol would be written twice.
-5. **Keep a reply that awaits its ack in its seats.** It is now encoded again and read a second time, which matters only where clients are not routed.
-6. **Make each member of a batch carry its pass.** That would end `ToShard::Read`, which is left for reads that are not simple, later passes and resends. It saves no time.
+1. **Encode a record straight into its frame.** It is now copied there.
+2. **Let the session group a write's steps.** It knows each step's slot and summary as it writes them. `Parts::group` works both out again.
+3. **Shorten a write.** A call is about 240 bytes and a write 500 more, where the prototype's call has 128. A write could have a seat as a read does, but then the commit protocol would be written twice.
+4. **Keep a reply that awaits its ack in its seats.** It is now encoded again and read a second time, which matters only where clients are not routed.
+5. **Make each member of a batch carry its pass.** That would end `ToShard::Read`, which is left for reads that are not simple, later passes and resends. It saves no time.

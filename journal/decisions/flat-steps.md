@@ -2,7 +2,7 @@
 
 **Conclusion.** A request's steps and its outputs each lie in one buffer, which is checked once and read in place. A session checks its connection's state once for each read of the socket, and a lone command is a run of one.
 With `ASYNC`, the sessions' part of a trade and its five reads fell from about 46,000 instructions and 1,360 instruction-cache misses to 29,900 and 400, and then [to 20,900 and 210](#a-second-pass). The aim of 13,000 and 120 was missed.
-A pipelined `GET` costs its session two fifths of what it did at first. With stock clients, sessions are now about a twentieth of a node's time, and the whole node costs 0.74 to 0.94 of what `b6749427` did, which misses the aims of 0.6 and 0.65.
+A pipelined `GET` costs its session two fifths of what it did at first. With stock clients, sessions are now about a twentieth of a node's time, and the whole node costs 0.74 to 0.94 of what `b6749427` did, which misses the aims of 0.6 and 0.65. [A later pass](read-copies.md) has newer figures.
 
 ## The problem
 
@@ -149,6 +149,6 @@ Commands over the rate are refused and not delayed, since a delay would break th
 - A pipelined `MULTI` across shards is a transaction of its own, and costs as much as a trade. Only a pressed pipeline merges such blocks.
 - The 20,900 instructions are flat. A trade's clauses take 3,400, and a run's loop 3,400, much of which moves a `Request` of 104 bytes. Writing a hash takes 2,800, parsing 2,200, and answering 2,000. The parser still fills a table of words, since every command's function takes one.
 - A connection takes 2,800 bytes, over which the fields that a request touches are scattered, and has up to eight small buffers. It is prefetched whole, but its buffers are not. A worker with thousands of connections would gain by lending them its own. The gauge has no such shape, so this was not measured.
-- `TTL`, a given time as in `EXPIREAT`, and scripts still ask for the time, and are compiled twice.
+- A given time as in `EXPIREAT`, and scripts, still ask for the time, and are compiled twice.
 - A block with an ID encodes its reply formats for its receipt and decodes them again for its reply, which takes 1,200 instructions.
 - While a node is shedding load, each `ASYNC` command is judged by itself, so there are no runs.

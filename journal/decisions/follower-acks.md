@@ -13,7 +13,7 @@ A majority must speak after the read began, and the coordinator must hear of it.
 
 | | round trips, the client's included | messages between replica sets | |
 |---|---|---|---|
-| The leader makes a round | 3 | 2 | Kept as the fallback, and for a leader on the coordinator's own node. |
+| The leader makes a round | 3 | 2 | Kept as the fallback, and for a leader on the coordinator's own node [among more than three](read-copies.md). |
 | The read goes through a follower to the leader | 2.5 | 2 | Not built. It misses the aim of 2.3, and a dead follower would lose the read itself. |
 | **The follower is asked in parallel** | 2 | 4 | |
 

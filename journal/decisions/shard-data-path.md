@@ -2,7 +2,7 @@
 
 **Conclusion.** A leader runs a plain `Prepare`, `Decide`, `Resolve` or read from the record that it came in. Plain steps become *edits*, which an intent keeps, so its commit evaluates nothing.
 In two rebuilds the shards' part of a trade fell from 80,100 instructions and 4,290 misses of the instruction cache to **31,100 and 1,140. The aim, 24,000 and 350, was missed.**
-It is now about the same in a fleet: 32,200 and 900 in a busy one, and 32,600 and 1,890 in a lightly loaded one. With history on it is 37,600 and 1,530.
+It is now about the same in a fleet: 32,200 and 900 in a busy one, and 32,600 and 1,890 in a lightly loaded one. With history on it is 37,600 and 1,530. [A later pass](read-copies.md) took about 1,000 more from it.
 These are the counts of [`scripts/trade-cost`](../../scripts/trade-cost) on 2027-01-10. **No time was measured.** The commit protocol is unchanged, and the second rebuild changed no stored form.
 
 ## The problem

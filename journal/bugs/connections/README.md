@@ -19,6 +19,7 @@
 | [dropped-while-waiting](dropped-while-waiting.md) | A leader with too many messages waiting dropped the rest without a word, so a write could end in `UNKNOWN` although no node or link had failed. |
 | [fast-start-reorders](fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
 | [first-write-times-out](first-write-times-out.md) | This bug is open: the hold that looks for a block's tail delays one write, and all behind it, by a second. |
+| [full-socket-ends-refusals](full-socket-ends-refusals.md) | An overloaded shared connection whose socket had filled passed for a bulk load, and then served only stale commands. |
 | [full-spool-answers-skipped](full-spool-answers-skipped.md) | A node whose spool was full refused `CLIENT REPLY` aloud, so its client took every later reply for another command's. |
 | [full-spool-stops-reading](full-spool-stops-reading.md) | A node whose spool was full stopped reading after 65,536 gaps in the numbers, and each side then waited for the other. |
 | [head-never-reached](head-never-reached.md) | A reply's `head` is now the newest commit and not the fastest clock, so `next` equals it once a consumer has caught up. |
