@@ -80,5 +80,5 @@ No function is left that takes over 3,500 instructions on three nodes. An entry 
 
 1. **Raft's messages are still owned values.** Each is moved through two queues and an enum of effects that is too large for registers, and an append allocates a list on both sides. Writing them straight into frames, and reading them in place, might save 5,000 on three nodes [E].
 2. **A replica's state is in a dozen allocations,** which a lightly loaded fleet finds cold at every visit. Its queues of effects and unsent messages could be lent by the worker, and its terms and followers kept inline.
-3. **A read whose leader is on its own node makes a ReadIndex round.** In `sparse` those were 6 of a trade's 37 messages, and each wakes a replica.
+3. **Among [more than three nodes](read-copies.md), a read whose leader is on its own node makes a ReadIndex round.** In `sparse` those were 6 of a trade's 37 messages, and each wakes a replica.
 4. A shard's replies are copied from its own buffer into frames, and a frame's head is still 68 bytes. One frame for each node, in place of each worker, was not tried. Among 400 nodes it would gain nothing.

@@ -13,6 +13,6 @@ An overloaded shared connection whose socket had filled passed for a bulk load, 
 **The fix.** The shape of reads is ignored while a shared connection has a backlog, a brief stall excuses nothing, and the pipeline holds at least one interval's work at its best rate.
 With the first two, the same run committed 13,000 to 17,000 a second in the surge and recovered in a second, or in two with two busy loops on each core. One run on a starved machine stayed at 50 a second, which showed the third cause.
 
-**What is left.** A bulk load that is begun on a shared connection before that has caught up may be refused in part.
+**What is left.** With all three, on a very busy machine, the rate fell from 18,000 to 2,600 a second in the second half of the surge, and recovered two seconds after it. Why it fell is not known. A bulk load that is begun on a shared connection before that has caught up may be refused in part.
 
 **The tests** are the three whose names begin with `an_overloaded_connection_`.
