@@ -297,3 +297,10 @@ These were written before any machine was borrowed. The grid has carried only a 
 3. Are the pauses of turns, links and syncs right at that size? They were chosen on one machine.
 4. What does the clock of synced writes cost there?
 5. Does the fleet come back by itself from a restart of every machine?
+
+### The questions for 135 machines
+
+That is the smallest grid of three dimensions, at a third of the price. Each machine has the same load as one of the 400.
+
+1. Do the new rules for weak machines end the collapse?
+2. Questions 2 and 5 again, and what do a surge, the drop, and the loss of a machine or a zone cost?
