@@ -16,6 +16,7 @@ mod receive;
 mod refusals;
 mod seats;
 mod submit;
+mod sweep;
 mod timing;
 mod unopened;
 mod verify;
@@ -71,6 +72,7 @@ pub struct Coordinator {
     /// The quiet calls, and some that have ended, and when a sweep must next look among them.
     quiet: Vec<CallId>,
     next_look: Instant,
+    rests: sweep::Rests,
     /// The last sweep's list, which is kept for its memory.
     polled: Vec<CallId>,
     /// For each shard, the calls that are waiting to hear from its leader.
@@ -101,6 +103,7 @@ impl Coordinator {
             links: LinkWait::default(),
             quiet: Vec::new(),
             next_look: Instant(0),
+            rests: sweep::Rests::default(),
             racers: Racers::default(),
             unused_room: Vec::new(),
             to_poll: Vec::new(),
@@ -213,57 +216,11 @@ impl Coordinator {
             self.unseat_sent_by(Instant(latest));
         }
         self.sweep_waves(clock);
-        if has_changed || now >= self.next_look || self.admission.queued() > 0 {
-            self.look_among_quiet_calls(has_changed, now);
-        }
-
-        let mut listed = std::mem::replace(&mut self.to_poll, std::mem::take(&mut self.polled));
-        for (index, serial) in listed.drain(..) {
-            let Some(call) = self.calls.get_mut(index).filter(|it| it.serial == serial) else {
-                continue;
-            };
-            // mutant: new_leader_ends_quiet
-            if now < call.quiet_until && !has_changed {
-                self.to_poll.push((index, serial));
-                if call.may_have_idle_permits(&self.context.tuning, now) {
-                    self.release_idle_permits(index, now);
-                }
-                continue;
-            }
-            call.is_to_poll = false;
-            self.release_idle_permits(index, now);
-            self.drive(index, None, clock);
-        }
-        self.polled = listed;
+        self.sweep_calls(has_changed, clock);
         self.start_admitted(clock);
         self.sweep_queue(clock);
         self.start_admitted(clock);
         self.check_racers_by_age(clock);
-    }
-
-    /// Hands the quiet calls to the sweeps whose time will be up before the next look. While requests
-    /// wait, it also takes back the permits that the others are not using.
-    fn look_among_quiet_calls(&mut self, has_changed: bool, now: Instant) {
-        self.next_look = now + self.context.tuning.ping_delay;
-        let mut quiet = std::mem::take(&mut self.quiet);
-        quiet.retain(|&(index, serial)| {
-            let Some(call) = self.calls.get_mut(index).filter(|it| it.serial == serial) else {
-                return false;
-            };
-            if has_changed || call.is_to_poll || call.quiet_until < self.next_look {
-                call.is_listed_as_quiet = false;
-                if !call.admission.is_queued() && !std::mem::replace(&mut call.is_to_poll, true) {
-                    self.to_poll.push((index, serial));
-                }
-                return false;
-            }
-            if self.admission.queued() > 0 && call.may_have_idle_permits(&self.context.tuning, now)
-            {
-                self.release_idle_permits(index, now);
-            }
-            true
-        });
-        self.quiet = quiet;
     }
 
     /// When [`Coordinator::tick`] is next needed.

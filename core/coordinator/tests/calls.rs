@@ -347,6 +347,25 @@ fn a_quiet_read_goes_to_a_new_leader_at_once() {
 }
 
 #[test]
+fn a_pass_over_thousands_of_calls_rests_and_then_heeds_what_has_changed() {
+    let mut rig = Rig::new(Tuning { initial_window: 6000, ..Tuning::default() });
+    for _ in 0..6000 {
+        rig.submit(Request::Read(steps(&KEYS[..1], Op::Get { field: None }, false)));
+    }
+    let asked_after = |rig: &mut Rig, millis| {
+        rig.sent.clear();
+        rig.pass(millis);
+        rig.take(|to, it| matches!(it, ToShard::Read { .. }).then_some(to.node))
+    };
+    rig.hear_from(3, 0, ToCoordinator::LeaderPong);
+    let in_flight = asked_after(&mut rig, 1).len();
+    assert!(in_flight > 2000, "{in_flight}");
+    rig.hear_from(2, 0, ToCoordinator::LeaderPong);
+    assert_eq!(asked_after(&mut rig, 20), []);
+    assert_eq!(asked_after(&mut rig, 140), vec![NodeId(2); in_flight]);
+}
+
+#[test]
 fn a_quiet_write_whose_prepare_is_lost_tries_again_in_time() {
     let mut rig = Rig::new(Tuning::default());
     rig.submit(write(&KEYS, None));
