@@ -76,6 +76,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [change-feed](decisions/change-feed.md) | A feed of whole transactions from each shard's own records, and a key's history with hardly any index. |
 | [pinned-snapshots](decisions/pinned-snapshots.md) | Holding one moment for hours, for audits. |
 | [continuous-backup](decisions/continuous-backup.md) | A backup that outlasts changes of leader, and restoring to a moment. |
+| [sorted-layers](decisions/sorted-layers.md) | Restoring each shard by itself, in one pass, and jobs that nodes run against a bucket. |
 | [standby](decisions/standby.md) | A second cluster that follows a backup, and can be promoted without it. |
 | [cold-copies](decisions/cold-copies.md) | Reading ahead for a backup, and more jobs for a restore. |
 | [read-ahead](decisions/read-ahead.md) | What the kernel's read-ahead wastes, a cure that was not kept, and what history, a backup and TLS cost a trade. |
@@ -120,7 +121,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [leaves](decisions/leaves.md) | A small hash as one row of RocksDB, a large one in packed pieces on disk and in memory, and what a load still writes. |
 | [page-cache-reads](decisions/page-cache-reads.md) | A worker reads the tables that the kernel has cached, and hands over only what needs the device. |
 | [unsorted-checkpoints](decisions/unsorted-checkpoints.md) | A follower gathers checkpoints before it sorts them, and what the stage still costs. |
-| [row-files](decisions/row-files.md) | A shard's rows as sorted files, and why those are not RocksDB's tables. |
+| [copies-in-flight](decisions/copies-in-flight.md) | A replica's copy with several chunks in flight, and how it is paced. |
+| [row-files](decisions/row-files.md) | Files of a shard's rows, which were not needed, and why they were not RocksDB's tables. |
 | [sealed-chunks](decisions/sealed-chunks.md) | Writing outcomes and history once, and the plan for storage that stays fast with terabytes. |
 | [compression](decisions/compression.md) | Halving the space of outcomes and history without changing a row, and a codec of our own that lost. |
 | [leader transfer](decisions/hand-over.md) | What a change of leader cost, and a transferee that rehearses. |

@@ -2,6 +2,7 @@
 
 **Conclusion.** A backup no longer holds one snapshot of the cluster. It copies each page at whatever timestamp the current leader offers, copies the change log too, and a restore rolls every page forward to one position.
 An ordinary backup is a continuous one that stops at its first checkpoint, so there is one path, with history on or off. The price is that shards record their changes while a backup runs.
+Segments, rolling forward and who does the work have [since been redesigned](sorted-layers.md).
 
 ## The problem
 
