@@ -46,6 +46,8 @@ All runs were on four cores that others were compiling on, so processor times sa
 
 The command's peak was 490 MiB before, and is 340, most of which is twelve jobs' files and batches.
 
+A checkpoint of thousands of rows that deletes none and hardly repeats any now goes past the engine's stage. In two pairs of runs on still busier cores, a first form of that took the engine's threads from 7.2 and 6.6 seconds to 5.3 and 5.0, and the restore from 13.5 and 13.1 to 10.9 and 11.0.
+
 These used one Versity gateway on the same cores, and `peak` with 48 values of 2 KB for each player. They are milliseconds of CPU for each MB of the backup, with what idle nodes use.
 
 | | backup: the command, all nodes | restore: the same | the busiest node over the average |
@@ -66,7 +68,7 @@ So a core backs up 160 MB a second, and restores 40 with all three replicas. Twe
 
 ## What stands in the way
 
-- The engine's thread takes 7 of the nodes' 18 seconds, and a node of up to four workers has one. The workers take another 7, since an entry is decoded, checked and encoded again on its way to the leader. No function has over 5%, besides first touches of memory.
+- The engine's thread takes 5 of the nodes' 15 seconds, and a node of up to four workers has one. The workers take 6, since an entry is decoded, checked and encoded again on its way to the leader. No function has over 5%, besides first touches of memory.
 - The check reads every file, although a restore from a base needs few of the packs. A day at the peak is 20 TB, so a large cluster should begin a new backup daily.
 - One job restores one of the backup's shards, so a cluster with far more shards than the backup has gains nothing from them.
 - A standby's shard reads all pieces of each shard that shares a slot with it. Its leaders still apply patches through their caches.

@@ -24,6 +24,18 @@ use crate::error::DiskError;
 /// A row's name, and its new value unless it is deleted.
 pub(super) type RowChange<'a> = (&'a [u8], Option<&'a [u8]>);
 
+/// A checkpoint counts as bulk only from so many rows on.
+const BULK_ROWS: usize = 4096;
+
+/// Whether it is of a restore or a load, whose rows are each written once, so that the stage would only copy them.
+/// Each entry may also change one row that they all share. See journal/decisions/sorted-layers.md.
+fn is_bulk(bodies: &[Bytes], run: &Run) -> bool {
+    let changes = || bodies.iter().map(|body| Changes::decode(body).skip(1).count()).sum::<usize>();
+    run.rows() >= BULK_ROWS
+        && run.deleted().next().is_none()
+        && changes() <= run.rows() + run.rows() / 256
+}
+
 impl Engine {
     /// If a body is malformed, nothing changes.
     pub(super) fn checkpoint(
@@ -44,8 +56,10 @@ impl Engine {
         } else {
             match Net::of(bodies) {
                 Err(malformed) => return Ok(Err(malformed)),
-                Ok(net) if net.prefixes.is_empty() => self.stages.add(group, net.run, applied),
-                // These are too rare to be worth staging.
+                Ok(net) if net.prefixes.is_empty() && !is_bulk(bodies, &net.run) => {
+                    self.stages.add(group, net.run, applied)
+                }
+                // Prefixes are too rare to be worth staging.
                 Ok(Net { prefixes, run }) => {
                     stage.note_deletions(&run);
                     self.spill(group)?;

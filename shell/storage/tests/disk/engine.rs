@@ -485,3 +485,19 @@ fn large_pages_of_history_are_loaded_no_faster_than_they_are_taken() {
     // Nobody takes them, so the third comes only when the reader has given up waiting.
     assert!(began.elapsed().as_millis() >= 500);
 }
+
+#[test]
+fn a_bulk_checkpoint_goes_past_the_stage_and_keeps_its_place_among_the_others() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    let names = Vec::from_iter((0..5000u32).map(|it| [&[3][..], &it.to_be_bytes()].concat()));
+    harness.append(1, Discard::Nothing, vec![]);
+    harness.checkpoint(1, 1, vec![body([put(&names[0], b"early"), put(b"\0kept", b"early")])]);
+    harness.checkpoint(1, 2, vec![body(names.iter().map(|name| put(name, b"bulk")))]);
+    harness.checkpoint(1, 3, vec![body([put(&names[1], b"late")])]);
+    let mut expected = vec![row(b"\0kept", b"early")];
+    expected.extend(
+        names.iter().map(|name| row(name, if *name == names[1] { b"late" } else { b"bulk" })),
+    );
+    assert_eq!(harness.all_rows(1), expected);
+}
