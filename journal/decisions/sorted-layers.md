@@ -44,6 +44,8 @@ All runs were on four cores that others were compiling on, so processor times sa
 | one pass, from that same backup, which has no bases | 3.6 million | 11.0 | 22 | 20 |
 | from a backup that has bases | 3.3 million | 7.1 | 5.6 | 18 |
 
+With `--until`, a quarter of those trades (0.8 million) took 2.6 seconds where all took 7.6.
+
 The command's peak was 490 MiB before, and is 340, most of which is twelve jobs' files and batches.
 
 A checkpoint of thousands of rows that deletes none and hardly repeats any now goes past the engine's stage. In two pairs of runs on still busier cores, a first form of that took the engine's threads from 7.2 and 6.6 seconds to 5.3 and 5.0, and the restore from 13.5 and 13.1 to 10.9 and 11.0.

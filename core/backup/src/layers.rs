@@ -116,7 +116,8 @@ impl<'a, T: DeserializeOwned, S: Site> Reader<'a, T, S> {
                 return Ok(None);
             }
             let file = self.shelf.check(&self.layer.name(self.files_read))?;
-            self.site.note_progress(0)?;
+            let is_scratch = !std::ptr::addr_eq(self.shelf.files, self.site.files());
+            self.site.note_progress(if is_scratch { 0 } else { file.size() })?;
             (self.file, self.files_read) = (Some((file, 0)), self.files_read + 1);
         }
     }

@@ -115,9 +115,13 @@ pub struct Entries<'a> {
 }
 
 impl Source {
-    /// About how many bytes it has.
+    /// How many bytes of the backup are read for it. The few early outcomes are read twice.
     pub fn bytes(&self) -> u64 {
-        self.pages.bytes + self.pieces.iter().map(Extent::size).sum::<u64>()
+        let Stack { keys, early_outcomes, outcomes } = &self.stack;
+        let layers = [keys, early_outcomes, early_outcomes, outcomes].into_iter().flatten();
+        layers.map(|it| it.bytes).sum::<u64>()
+            + self.pages.bytes
+            + self.pieces.iter().map(Extent::size).sum::<u64>()
     }
 
     /// Reads the changes after the base. The rest is read as the entries are taken.
