@@ -1,7 +1,7 @@
 # A hash's fields in leaves
 
 **Conclusion.** The engine keeps up to 8 KiB of a collection's fields in one row of RocksDB, a *leaf*, and gives it changes as merge operands. The log, the rows that a shard names and the simulator's disk are as they were. The engine's time for a trade fell to about two thirds, and its compaction to a sixth.
-A leader keeps a large hash in one buffer too. With 5,000 items a trade and its reads take 0.43 of what they did, where a third was required. **A load still writes about five bytes for each that it keeps, where three were required.**
+A leader keeps a large hash in one buffer too. With 5,000 items a trade and its reads take 0.43 of what they did, where a third was required. **A load still writes about five bytes for each that it keeps, where three were required.** [Load-writes](load-writes.md) has more on that, and on the bounds that were left behind.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Outcomes and history are written once
 
 **Conclusion.** A spill packs a shard's timed receipts and its pages of history into chunks of 32 KiB, which RocksDB keeps in compressed blob files and never rewrites. With cheaper merges, the engine's time for a trade fell to about 0.75 in its own benchmark. On a young cluster, the log and the engine together fell only to 0.8 or 0.9, where 0.55 was required. With history on it writes half as much, and its cost stayed level over four million trades. No longer run has been made.
-What is left is RocksDB's cost for each row of a key, which [leaves](leaves.md) have since lowered. Of [the plan](#what-comes-next), see also [page-cache-reads](page-cache-reads.md) for step 2, and [row-files](row-files.md) for steps 3 and 4.
+What is left is RocksDB's cost for each row of a key, which [leaves](leaves.md) have since lowered. Of [the plan](#what-comes-next), see also [page-cache-reads](page-cache-reads.md) for step 2, [row-files](row-files.md) for steps 3 and 4, [load-writes](load-writes.md#two-leaks) for step 7 and [direct-log](direct-log.md) for step 8.
 
 ## The problem
 

@@ -128,6 +128,11 @@ impl Config {
         self.reserve.unwrap_or(self.ample_reserve())
     }
 
+    /// Whether the file system is large enough for the whole reserve.
+    pub(crate) fn has_ample_reserve(&self) -> bool {
+        self.reserve() >= self.ample_reserve()
+    }
+
     /// The temporary space that a compaction may take.
     pub(crate) fn compaction_space(&self) -> u64 {
         self.reserve().clamp(BUFFERS_IN_RESERVE * MIB, self.ample_reserve()) / 2

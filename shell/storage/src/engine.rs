@@ -70,6 +70,9 @@ pub(crate) struct Engine {
     cache: Cache,
     untidy: Arc<Untidy>,
     space: Arc<Space>,
+    /// See [`options::base_level_bytes`] and [`Config::compaction_space`].
+    base_of_leaves: u64,
+    compaction_space: u64,
     /// These are made once, since nearly every transaction uses them.
     without_io: ReadOptions,
     with_files: ReadOptions,
@@ -132,6 +135,8 @@ impl Engine {
             cache,
             untidy,
             space,
+            base_of_leaves: options::base_level_bytes(Family::Leaves, config),
+            compaction_space: config.compaction_space(),
             without_io,
             with_files: ReadOptions::default(),
             scan_miss_estimator: Default::default(),
@@ -298,8 +303,15 @@ impl Engine {
                 tables.iter().flatten().filter(|it| it.column_family_name == family.name());
             let mut levels = BTreeMap::<i32, u64>::new();
             tables.for_each(|table| *levels.entry(table.level).or_default() += table.size as u64);
-            levels.remove(&BOTTOM_LEVEL);
-            if levels.contains_key(&0) { levels.values().take(2).sum() } else { 0 }
+            // A small family's level 0 goes straight into the last level, for some of which the reserve has room.
+            let last = levels.remove(&BOTTOM_LEVEL).filter(|_| family == Family::Leaves);
+            let last = last.filter(|&size| size <= self.base_of_leaves).unwrap_or(0);
+            let beyond_reserve = last.saturating_sub(self.compaction_space);
+            if levels.contains_key(&0) {
+                levels.values().take(2).sum::<u64>() + beyond_reserve
+            } else {
+                0
+            }
         };
         self.unflushed() + Family::ALL.into_iter().map(compaction).max().unwrap_or(0)
     }

@@ -140,7 +140,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache, untidy: &Arc<Untid
     options.set_level_zero_stop_writes_trigger(LEVEL_ZERO_LIMIT);
     options.set_soft_pending_compaction_bytes_limit(0);
     options.set_arena_block_size((buffer / 32).min(1 << 20));
-    options.set_max_bytes_for_level_base(4 * buffer as u64);
+    options.set_max_bytes_for_level_base(base_level_bytes(family, config));
     // A compaction keeps its inputs until it ends, so it has to fit in the disk's reserve.
     options.set_max_compaction_bytes(config.compaction_space());
     options.set_target_file_size_base((config.compaction_space() / 8).min(64 * MIB));
@@ -229,6 +229,14 @@ fn add_filters(options: &mut Options, table: &mut BlockBasedOptions) {
     table.set_bloom_filter(10.0, false);
     table.set_partition_filters(true);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+}
+
+/// The most that the level below level 0 is meant to hold. Level 0 is compacted once it has so much, however
+/// few its files, so in a load the usual size has leaves rewritten twice as often as [`LEVEL_ZERO_TRIGGER`] means
+/// them to be. A small disk has no room for more. See journal/decisions/load-writes.md.
+pub fn base_level_bytes(family: Family, config: &Config) -> u64 {
+    let is_large = family == Family::Leaves && config.has_ample_reserve();
+    config.write_buffer as u64 * if is_large { LEVEL_ZERO_TRIGGER as u64 } else { 4 }
 }
 
 /// Values from this size on lie in blob files.
