@@ -38,6 +38,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [frames](decisions/frames.md) | One frame for each pair of workers and turn, records that are read in place, and one turn for the server and the simulator. |
 | [turn cost](decisions/turn-cost.md) | What an entry, a frame and a turn cost on three nodes and in a fleet, and a Raft of our own in place of raft-rs. |
 | [light-load](decisions/light-load.md) | One thread for a lightly loaded node, the spacing of its turns and syncs, and sparing callers that await their answers. |
+| [direct-log](decisions/direct-log.md) | What a sync must cost, direct writes, and syncs that begin as a round ends. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [coordinator-data-path](decisions/coordinator-data-path.md) | Flat parts, IDs that are their own index, quiet calls, seats for simple reads, and one cache line for a route. |
 | [read-copies](decisions/read-copies.md) | A value's way out with fewer copies, batched reads of collections, and why other shapes of trade were slow. |
@@ -119,6 +120,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [heads-and-fields](decisions/heads-and-fields.md) | Wallets and inventories that do not fit: fewer device reads, and a log that read before it wrote. |
 | [receipt-order](decisions/receipt-order.md) | Ordering receipts by the time in their IDs, so that they do not get dearer as they pile up. |
 | [leaves](decisions/leaves.md) | A small hash as one row of RocksDB, a large one in packed pieces on disk and in memory, and what a load still writes. |
+| [one-cache](decisions/one-cache.md) | The heads of evicted keys stay in a compact table, RocksDB caches only indexes, and leaders get the memory. |
+| [load-writes](decisions/load-writes.md) | What each way of compacting writes in a load, the room that it takes, and descriptors for sealed files. |
 | [page-cache-reads](decisions/page-cache-reads.md) | A worker reads the tables that the kernel has cached, and hands over only what needs the device. |
 | [unsorted-checkpoints](decisions/unsorted-checkpoints.md) | A follower gathers checkpoints before it sorts them, and what the stage still costs. |
 | [copies-in-flight](decisions/copies-in-flight.md) | A replica's copy with several chunks in flight, and how it is paced. |

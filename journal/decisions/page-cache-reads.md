@@ -1,6 +1,6 @@
 # A worker reads what the kernel has cached
 
-**Conclusion.** A worker that misses a key reads RocksDB's tables itself, as long as every page that it needs is in the kernel's cache. Only a read that needs the device, or a large value, goes to a reader thread. With [leaves](leaves.md#on-a-cluster), that took the readers' time for a trade from about 100 µs to none, and the workers' did not rise. **The ceiling when wallets do not fit is only 1.41 times that of `b6749427`, where 2.5 was required.** That is one quiet pair of runs, of 11,375 and 16,025 trades a second, with 400,000 players and `--memory 384MiB`.
+**Conclusion.** A worker that misses a key reads RocksDB's tables itself, as long as every page that it needs is in the kernel's cache. Only a read that needs the device, or a large value, goes to a reader thread. With [leaves](leaves.md#on-a-cluster), that took the readers' time for a trade from about 100 µs to none, and the workers' did not rise. **The ceiling when wallets do not fit is only 1.41 times that of `b6749427`, where 2.5 was required.** That is one quiet pair of runs, of 11,375 and 16,025 trades a second, with 400,000 players and `--memory 384MiB`. [One cache](one-cache.md) has since removed most of the lookups.
 
 ## The problem
 

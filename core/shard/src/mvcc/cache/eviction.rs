@@ -19,8 +19,6 @@ use crate::{
 /// are pinned, each look is wasted.
 pub const SWEEP_STEPS: usize = 8192;
 pub const LOAD_STEPS: usize = 32;
-/// The heads of evicted keys may take this fraction of the budget.
-const HEADS_DIVISOR: usize = 2;
 /// A hash sheds this much more than the cache is over its budget, and no more than that at once.
 const SHED_SLACK: usize = 1 << 20;
 const MAX_SHED_BYTES: usize = 32 << 20;
@@ -28,11 +26,8 @@ const MAX_SHED_BYTES: usize = 32 << 20;
 impl Cache {
     /// Evicts keys until the budget is met, sparing those used since the hand last passed.
     pub fn trim(&mut self, steps: usize) {
-        for _ in 0..steps {
-            if !self.heads.shrink(self.budget / HEADS_DIVISOR) {
-                break;
-            }
-        }
+        self.shrink_heads(self.room_for_heads(), steps);
+        let keys = self.keys.len();
         for _ in 0..steps.min(2 * self.keys.places()) {
             if self.bytes() <= self.budget {
                 return;
@@ -51,6 +46,20 @@ impl Cache {
                 }
             }
         }
+        // mutant: heads_give_way
+        if steps >= SWEEP_STEPS && self.keys.len() == keys {
+            let excess = self.bytes().saturating_sub(self.budget);
+            self.shrink_heads(self.heads.bytes().saturating_sub(excess), steps);
+        }
+    }
+
+    /// They have less while the keys that cannot be evicted need more than the rest.
+    fn room_for_heads(&self) -> usize {
+        self.budget / 3 * 2
+    }
+
+    fn shrink_heads(&mut self, room: usize, steps: usize) {
+        (0..steps).all(|_| self.heads.shrink(room));
     }
 
     /// A request pins its keys while it waits for memory or for a lock, and an intent until it is
@@ -98,7 +107,7 @@ impl Cache {
 
     /// For a key that is about to be evicted. An empty head stands for a missing key.
     fn keep_head(&mut self, id: KeyId) {
-        let (key, room) = (&self.keys[id.0 as usize], self.budget / HEADS_DIVISOR);
+        let (key, room) = (&self.keys[id.0 as usize], self.room_for_heads());
         // mutant: only_loaded_heads_stay
         if key.space == Space::Data && key.has(&Part::Head) {
             self.encoded_head.clear();
@@ -146,5 +155,21 @@ mod tests {
             let id = cache.find(Space::Data, &name);
             assert_eq!(cache[id].has(&Part::Head), name[0] % 2 == 0);
         }
+    }
+
+    #[test]
+    fn heads_give_way_to_keys_that_cannot_be_evicted() {
+        let mut cache = Cache { budget: 20_000, ..Cache::tuned(&Tuning::default()) };
+        for number in 0..3080_u16 {
+            let id = cache.find(Space::Data, &Blob::new(&number.to_be_bytes()));
+            cache.load_at_once(id, &Part::Head, &mut |_| Some(Vec::new())).unwrap();
+            if number >= 3000 {
+                cache.pin(id);
+            }
+            cache.trim(SWEEP_STEPS);
+            assert!(number != 3000 || cache.heads.bytes() > cache.budget / 2);
+        }
+        cache.trim(SWEEP_STEPS);
+        assert!(cache.bytes() <= cache.budget);
     }
 }
