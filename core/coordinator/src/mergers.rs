@@ -10,8 +10,11 @@ mod tests;
 use std::time::Duration;
 
 use tallyport_model::{
-    Instant, Threshold, coverage,
+    GroupId, Instant, Threshold,
+    control::ControlResponse,
+    coverage,
     history::{Cursor, Partition},
+    protocol::RequestId,
 };
 
 pub use self::merger::{Merger, Pace, first_share, prompt_round};
@@ -64,10 +67,30 @@ impl Mergers {
         all.find(|it| it.is_at(cursor, partition) && it.shards() == shards)
     }
 
-    /// How much of `room` a merger that has been taken out may fill.
+    /// Takes a report for which no request waits.
+    #[cold]
+    pub fn receive_ahead(
+        &mut self,
+        shard: GroupId,
+        request_id: RequestId,
+        response: ControlResponse,
+    ) {
+        let ControlResponse::History(report) = response else { return };
+        let asked = |(place, (it, _)): (usize, &(Merger, _))| {
+            Some((place, it.asked_ahead(shard, request_id)?))
+        };
+        if let Some((place, query)) = self.all.iter().enumerate().find_map(asked) {
+            coverage::reached("feed: a stream is continued between two pages");
+            if self.all[place].0.receive(shard, &query, *report).is_err() {
+                self.all.swap_remove(place);
+            }
+        }
+    }
+
+    /// The widest window for a merger that has been taken out. Its streams may hold a third more.
     pub fn share_of(&self, room: usize) -> usize {
         let busy = self.all.iter().filter(|(it, _)| it.has_grown()).count();
-        (room / (busy + 1)).min(room.saturating_sub(self.memory()))
+        (room / (busy + 1)).min(room.saturating_sub(self.memory())) / 4 * 3
     }
 
     pub fn deadline(&self) -> Option<Instant> {

@@ -19,6 +19,7 @@ use tallyport_model::{
 use crate::common::{Effect, effects_of};
 
 const SHARDS: u16 = 200;
+const PLENTY: u32 = 50_000;
 const LATE: GroupId = GroupId(7);
 
 struct Fleet;
@@ -39,12 +40,16 @@ struct Consumer {
     cursor: Cursor,
 }
 
-/// A shard that always has more, and gives a microsecond of it.
-fn report(after: Position) -> ControlResponse {
+/// A shard gives a microsecond of its feed, and has more unless it was asked for plenty.
+fn report(after: Position, max_bytes: u32) -> ControlResponse {
     let (through, far) = (Position::end_of(Timestamp(after.at.0 + 1000)), Timestamp(1 << 40));
     ControlResponse::History(Box::new(ShardReport {
         status: HistoryStatus { retain_seconds: 60, clock: far, ..HistoryStatus::default() },
-        result: QueryResult::Run(Run { through, next_bytes: 1, ..Run::default() }),
+        result: QueryResult::Run(Run {
+            through,
+            next_bytes: (max_bytes < PLENTY).into(),
+            ..Run::default()
+        }),
         head: far,
         epochs: vec![Epoch { id: 1, through: far, seals: 1 }],
     }))
@@ -77,7 +82,7 @@ impl Consumer {
                         if shard != LATE || clock.now() >= began + delay {
                             let reply = ToCoordinator::Control {
                                 request_id,
-                                response: report(after).into(),
+                                response: report(after, max_bytes).into(),
                             };
                             coordinator.receive(leader(shard), reply, Pressure(0), clock);
                         }
@@ -108,10 +113,9 @@ fn a_late_shard_makes_no_other_send_less_or_send_again() {
     coordinator.set_routes(Arc::new(Fleet));
     let cursor = Cursor::new(ClusterId(0), Position::end_of(Timestamp(0)));
     let mut consumer = Consumer { coordinator, clock, cursor };
-    let shares = [(); 6].map(|()| consumer.ask(Duration::from_secs(1)).1[0]);
-    assert!(shares[5] >= 32 * shares[0] && shares[5] == shares[4], "{shares:?}");
+    let everyone = (0..8).map(|_| consumer.ask(Duration::from_secs(1)).1).last().unwrap();
+    assert!(everyone.len() == usize::from(SHARDS) - 1 && everyone[0] >= PLENTY, "{everyone:?}");
 
-    let everyone = vec![shares[5]; usize::from(SHARDS) - 1];
     assert_eq!(consumer.ask(Duration::from_secs(9)), (false, everyone.clone()));
     assert_eq!(consumer.ask(Duration::ZERO), (true, Vec::new()));
     assert_eq!(consumer.ask(Duration::ZERO), (true, everyone));

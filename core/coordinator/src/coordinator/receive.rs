@@ -180,6 +180,8 @@ impl Coordinator {
                 routes.heard(shard, from.node, now);
                 if let Some(index) = self.note_reply(request_id, shard, pressure, true, now) {
                     self.drive(index, Some((shard, message)), clock);
+                } else if let ToCoordinator::Control { response, .. } = message {
+                    self.context.mergers.receive_ahead(shard, request_id, *response);
                 }
             }
             ToCoordinator::ReadBatch { .. }

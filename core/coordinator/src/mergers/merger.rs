@@ -7,7 +7,8 @@
 //!
 //! The streams together may hold a *window* of bytes. That starts at one page, and grows while the shards
 //! have more to give and give it promptly. So a consumer that is behind costs a shard one request for
-//! each window, and not for each page.
+//! each window, and not for each page. At the full window, a stream that runs low is continued while the
+//! pages go on, so the consumer seldom waits for a shard.
 
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
@@ -19,6 +20,7 @@ use tallyport_model::{
         self, Cursor, Epoch, FeedPage, Fingerprints, HistoryStatus, MAX_RUN_BYTES, Partition,
         Position, QueryResult, Run, Selection, ShardQuery, ShardReport, TimeBucket, Transaction,
     },
+    protocol::RequestId,
 };
 
 use crate::download::Queries;
@@ -31,6 +33,8 @@ const ASKED_PAGE: (usize, usize) = (1 << 10, 3);
 const LEAST_SHARE: Threshold = Threshold::new(2 << 10, 150);
 /// A window grows by this factor.
 const GROWTH: usize = 4;
+/// A stream is low when it has only this fraction of its share left.
+const LOW_DIVISOR: usize = 3;
 /// A round is prompt if it takes this long, and so much more for each shard that there is.
 const PROMPT_ROUND: (Duration, Duration) = (Duration::from_millis(150), Duration::from_micros(200));
 
@@ -64,6 +68,8 @@ pub struct Merger {
     /// The bytes that the streams hold.
     held: usize,
     window: usize,
+    /// Whether that has grown as far as it may.
+    is_wide: bool,
     /// No stream ends before this.
     horizon: Position,
     /// All that the shards have said of their history, combined.
@@ -90,6 +96,8 @@ struct Stream {
     /// Whether it has had a run, and whether it has been asked for one since its last.
     is_begun: bool,
     is_awaited: bool,
+    /// The ID of a scan from `through` for which no request waits.
+    asked_ahead: Option<RequestId>,
 }
 
 /// A shard's report does not follow from its earlier ones.
@@ -106,6 +114,7 @@ impl Merger {
             large: Vec::new(),
             held: 0,
             window: 0,
+            is_wide: false,
             horizon: cursor.after,
             status: None,
             pasts: None,
@@ -140,7 +149,7 @@ impl Merger {
 
     /// Its links have turned out to be slow.
     pub fn close_window(&mut self) {
-        self.window = 0;
+        (self.window, self.is_wide) = (0, false);
     }
 
     /// Whether it can go on without asking any shard.
@@ -161,22 +170,59 @@ impl Merger {
         self.pasts.as_ref()
     }
 
-    /// The scans that it needs in order to go on, and whether it has cause to expect a large record.
-    /// If `asks_all`, no shard that has room is spared.
-    pub fn scans(&mut self, asks_all: bool) -> (Queries, bool) {
-        let (after, partition, has_grown) = (self.cursor.after, self.partition, self.has_grown());
-        let (window, shards) = (self.window(), self.shards());
-        let rates: f64 = self.streams.iter().map(|it| it.rate(partition)).sum();
-        let share = |stream: &Stream| {
+    /// How many bytes each stream may be sent at once.
+    fn shares(&self) -> impl Fn(&Stream) -> usize + use<> {
+        let (window, shards, partition) = (self.window(), self.shards(), self.partition);
+        let (has_grown, rates) =
+            (self.has_grown(), self.streams.iter().map(|it| it.rate(partition)));
+        let rates = rates.sum::<f64>().max(f64::MIN_POSITIVE);
+        move |stream| {
             // Its link may be slower than the others'.
             if !has_grown || stream.is_awaited {
                 return first_share(shards, 0);
             }
             // A busy shard would otherwise run out long before the rest.
-            let earned = window as f64 * stream.rate(partition) / rates.max(f64::MIN_POSITIVE);
+            let earned = window as f64 * stream.rate(partition) / rates;
             let even = window / usize::from(shards);
             even.midpoint(earned as usize).clamp(LEAST_SHARE.get(), MAX_RUN_BYTES)
+        }
+    }
+
+    /// Once its window is as wide as it may be, the scans for the streams that are running low and are known
+    /// to have more. No request waits for them, and one that is lost is only missed when its stream is dry.
+    pub fn scans_ahead(&mut self, request_id: RequestId) -> Queries {
+        if !self.is_wide {
+            return Queries::new();
+        }
+        let (share, selection) = (self.shares(), Selection::Ahead(self.partition));
+        let scan = |(shard, stream): (u16, &mut Stream)| {
+            let share = (stream.next_bytes > 0 && !stream.is_awaited).then(|| share(stream))?;
+            if stream.next_bytes > share || stream.unmerged().len() > share / LOW_DIVISOR {
+                return None;
+            }
+            (stream.is_awaited, stream.asked_ahead) = (true, Some(request_id));
+            let (after, selection) = (stream.through, selection.clone());
+            Some((GroupId(shard), ShardQuery::Scan { after, selection, max_bytes: share as u32 }))
         };
+        (0..).zip(&mut self.streams).filter_map(scan).collect()
+    }
+
+    /// The scan that is to continue a shard's stream, if it was asked ahead under this ID.
+    pub fn asked_ahead(&self, shard: GroupId, request_id: RequestId) -> Option<ShardQuery> {
+        let stream = self.streams.get(usize::from(shard.0))?;
+        let (after, selection) = (stream.through, Selection::Ahead(self.partition));
+        (stream.asked_ahead == Some(request_id)).then_some(ShardQuery::Scan {
+            after,
+            selection,
+            max_bytes: 0,
+        })
+    }
+
+    /// The scans that it needs in order to go on, and whether it has cause to expect a large record.
+    /// If `asks_all`, no shard that has room is spared.
+    pub fn scans(&mut self, asks_all: bool) -> (Queries, bool) {
+        let (after, partition, has_grown) = (self.cursor.after, self.partition, self.has_grown());
+        let share = self.shares();
         let dry = || self.streams.iter().filter(|it| it.through <= after);
         // A large record may come in pieces, or twice, so nothing else is fetched beside it.
         let is_blocked = dry().any(|it| it.next_bytes > share(it));
@@ -186,7 +232,9 @@ impl Merger {
 
         let scan = |(shard, stream): (u16, &mut Stream)| {
             let room = share(stream).saturating_sub(stream.unmerged().len());
-            let is_due = !is_blocked && (asks_all || stream.through.at <= soon);
+            let is_due = !is_blocked
+                && stream.asked_ahead.is_none()
+                && (asks_all || stream.through.at <= soon);
             let selection = match stream.through <= after {
                 true => Selection::Partition(partition),
                 false if is_due && room >= stream.next_bytes.max(share(stream) / 4) => {
@@ -236,14 +284,18 @@ impl Merger {
         Ok(())
     }
 
-    /// Lets its pages go as far as its streams now do. Returns how many bytes have come since the last call.
-    pub fn end_round(&mut self, Pace { took, max_window }: Pace) -> usize {
+    /// Lets its pages go as far as its streams now do.
+    pub fn raise_horizon(&mut self) {
         // mutant: feed_lowest_shard
         self.horizon = self.streams.iter().map(|it| it.through).min().unwrap_or(self.horizon);
         let is_whole = self.streams.iter().all(|it| it.is_begun);
         self.pasts =
             is_whole.then(|| Fingerprints::new(self.streams.iter().map(|it| &it.epochs[..])));
+    }
 
+    /// Sizes its window, and returns how many bytes have come since the last round.
+    pub fn end_round(&mut self, Pace { took, max_window }: Pace) -> usize {
+        self.raise_horizon();
         let ((bytes, has_more), prompt) =
             (std::mem::take(&mut self.round), prompt_round(self.shards()));
         if took > 2 * prompt {
@@ -251,7 +303,9 @@ impl Merger {
         } else if has_more && took <= prompt {
             self.window = self.window() * GROWTH;
         }
-        self.window = self.window.min(max_window).min(MAX_RUN_BYTES * self.streams.len());
+        let widest = max_window.min(MAX_RUN_BYTES * self.streams.len());
+        self.window = self.window.min(widest);
+        self.is_wide = self.has_grown() && self.window == widest;
         bytes
     }
 
@@ -337,6 +391,8 @@ impl Stream {
         };
         (self.merged, self.through, self.next_bytes) = (0, through, next_bytes as usize);
         (self.is_begun, self.is_awaited) = (true, false);
+        // mutant: late_run_is_ignored
+        self.asked_ahead = None;
     }
 
     /// Takes the epochs from the stream's end on, and forgets those from before `first`.

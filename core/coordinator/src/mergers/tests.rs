@@ -46,7 +46,7 @@ impl Shards {
 
     fn answer(&mut self, asked: &Queries) -> Vec<ShardReport> {
         let head = position(1 << 30);
-        let report = |(shard, query): (&tallyport_model::GroupId, &ShardQuery)| {
+        let report = |(shard, query): (&GroupId, &ShardQuery)| {
             let &ShardQuery::Scan { after, max_bytes, .. } = query else { panic!("{query:?}") };
             let all = &self.records[usize::from(shard.0)];
             let (mut records, mut run) = (Vec::new(), Run { through: head, ..Run::default() });
@@ -104,6 +104,43 @@ fn each_record_is_sent_once_and_most_pages_need_few_shards_though_one_is_far_bus
     let pages = shards.read(&mut Merger::new(start(), WHOLE, 500), 200_000);
     assert_eq!(shards.records_sent, 3 * 200_000);
     assert!(shards.scans < pages * 500 / 10, "{} scans for {pages} pages", shards.scans);
+}
+
+/// Reads 200,000 transactions, while each scan ahead is answered so many pages later. Returns how many
+/// rounds it had to wait for.
+fn rounds_with_delay(pages: usize) -> usize {
+    let (mut shards, mut mergers) = (Shards::new(50, 200_000), Mergers::default());
+    let (mut cursor, mut shown, mut rounds, mut late) = (start(), 0, 0, Vec::new());
+    while shown < 200_000 {
+        let mut merger = mergers.take(cursor, WHOLE, 50);
+        merger.raise_horizon();
+        if !merger.has_page() {
+            assert!(shards.fill(&mut merger).is_ok());
+            rounds += 1;
+        }
+        let page = merger.page(None).unwrap();
+        for transaction in page.transactions {
+            shown += 1;
+            assert_eq!((transaction.position, transaction.keys.len()), (position(shown), 3));
+        }
+        let id = RequestId { issued_at: Timestamp(late.len() as u64), incarnation: 1 };
+        late.push((id, merger.scans_ahead(id)));
+        assert!(merger.memory() < PACE.max_window * 3 / 2);
+        mergers.keep(merger, usize::MAX, Instant(0));
+        if let Some((id, asked)) = late.iter().nth_back(pages) {
+            for (&shard, report) in asked.keys().zip(shards.answer(asked)) {
+                mergers.receive_ahead(shard, *id, ControlResponse::History(report.into()));
+            }
+        }
+        cursor = page.next;
+    }
+    rounds
+}
+
+#[test]
+fn streams_go_on_between_pages_and_a_run_that_comes_too_late_repeats_nothing() {
+    assert!(rounds_with_delay(0) < 10);
+    assert!(rounds_with_delay(5) > 10);
 }
 
 #[test]

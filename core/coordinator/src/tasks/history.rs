@@ -188,9 +188,9 @@ impl HistoryTask {
         // The ID of the next round then raises every shard's clock to the highest.
         clock.observe(status.clock);
         match self.round {
-            Round::Turn(reader) => return self.take_turn(reader, context, clock.now()),
+            Round::Turn(reader) => return self.take_turn(reader, context, clock),
             Round::Scan(reader, _) => {
-                return self.end_scan(reader, (asked, reports), took, context, clock.now());
+                return self.end_scan(reader, (asked, reports), took, context, clock);
             }
             _ => {}
         }
@@ -212,7 +212,7 @@ impl HistoryTask {
             Round::Seek(start, partition) => {
                 match feed::first_cursor(start, cluster, status, results) {
                     Some(cursor) => {
-                        self.take_turn(Reader { cursor, partition, start }, context, clock.now())
+                        self.take_turn(Reader { cursor, partition, start }, context, clock)
                     }
                     None => Next::Answer(HistoryAnswer::TooOld),
                 }

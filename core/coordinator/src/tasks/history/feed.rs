@@ -3,11 +3,14 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    ClusterId, GroupId, Instant, Timestamp, coverage,
+    Clock, ClusterId, GroupId, Timestamp,
+    control::ControlRequest,
+    coverage,
     history::{
         Cursor, Fingerprints, HistoryAnswer, HistoryStatus, Partition, Position, QueryResult,
         ShardQuery, ShardReport, Start,
     },
+    protocol::ToShard,
 };
 
 use super::{HistoryTask, Next, Round};
@@ -40,17 +43,20 @@ impl HistoryTask {
         &mut self,
         reader: Reader,
         context: &mut TaskContext,
-        now: Instant,
+        clock: &mut Clock,
     ) -> Next {
-        let shards = self.slots.shard_count();
+        let (shards, now) = (self.slots.shard_count(), clock.now());
         let mut merger = context.mergers.take(reader.cursor, reader.partition, shards);
         if context.download.is_slow() {
             merger.close_window();
         }
+        if !merger.has_page() {
+            merger.raise_horizon();
+        }
         let is_ready = merger.has_page() && !reader.wants_head();
         if is_ready && context.mergers.served_at != Some(now) {
             coverage::reached("feed: a page needs no shard");
-            return self.serve(reader, merger, None, context, now);
+            return self.serve(reader, merger, None, context, clock);
         }
         let (mut queries, expects_large) =
             if merger.has_page() { Default::default() } else { merger.scans(reader.wants_head()) };
@@ -91,14 +97,14 @@ impl HistoryTask {
         (asked, reports): (&Queries, Vec<ShardReport>),
         took: Duration,
         context: &mut TaskContext,
-        now: Instant,
+        clock: &mut Clock,
     ) -> Next {
         let shards = self.slots.shard_count();
         let head = reports.iter().map(|it| it.head).max().filter(|_| reader.wants_head());
         let mut merger = context.mergers.take(reader.cursor, reader.partition, shards);
         let mut reports = asked.iter().zip(reports);
         if reports.any(|((&shard, query), report)| merger.receive(shard, query, report).is_err()) {
-            return self.take_turn(reader, context, now);
+            return self.take_turn(reader, context, clock);
         }
         let leaders = BTreeSet::from_iter(self.slots.shards().map(|it| context.routes.leader(it)));
         let room = context.mergers.share_of(context.tuning.feed_bytes);
@@ -108,7 +114,7 @@ impl HistoryTask {
         if took <= prompt_round(shards) && bytes >= page_bytes / 4 {
             context.download.note_prompt_page();
         }
-        self.serve(reader, merger, head, context, now)
+        self.serve(reader, merger, head, context, clock)
     }
 
     /// Makes a page, unless the reader's cursor is no good. Only then is the merger kept.
@@ -118,14 +124,14 @@ impl HistoryTask {
         mut merger: Merger,
         head: Option<Timestamp>,
         context: &mut TaskContext,
-        now: Instant,
+        clock: &mut Clock,
     ) -> Next {
         if merger.status().is_some_and(|it| it.retain_seconds == 0) {
             return Next::Answer(HistoryAnswer::Off);
         }
         let Some((status, pasts)) = merger.status().zip(merger.pasts()) else {
             coverage::reached("feed: a merger begins again");
-            return self.take_turn(Reader { cursor, partition, start }, context, now);
+            return self.take_turn(Reader { cursor, partition, start }, context, clock);
         };
         if status.is_interrupted {
             return Next::Answer(HistoryAnswer::Interrupted);
@@ -142,8 +148,14 @@ impl HistoryTask {
         if page.transactions.first().is_some_and(|it| it.position.at <= status.complete_after) {
             return Next::Answer(HistoryAnswer::TooOld);
         }
+        let now = clock.now();
         context.mergers.served_at = Some(now);
         if !merger.is_overfull() {
+            let request_id = context.new_request_id(clock);
+            for (shard, scan) in merger.scans_ahead(request_id) {
+                let control = Box::new(ControlRequest::History(scan));
+                context.send(shard, ToShard::Control { request_id, control }, now);
+            }
             context.mergers.keep(merger, context.tuning.feed_bytes, now);
         }
         Next::Answer(HistoryAnswer::Changes(page))
