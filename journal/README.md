@@ -87,6 +87,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [client-protocol](decisions/client-protocol.md) | Why Redis's protocol, and why the ID travels inside the request. |
 | [patterns](decisions/patterns.md) | Matching patterns in linear time, and other requests that cost more than their size. |
 | [retry-budgets](decisions/retry-budgets.md) | Keeping the project's own clients from prolonging an overload. |
+| [feed-streams](decisions/feed-streams.md) | Each shard sends its records once, so the feed no longer slows as shards are added. |
+| [exports](decisions/exports.md) | A backup as lines of JSON, the parts of a scan, and encrypted backups. |
 | [following-members](decisions/following-members.md) | How a backup or a feed outlives the nodes that it started with. |
 | [client-failover](decisions/client-failover.md) | Which node a client uses, so that one lost shard does not move every caller, and the TypeScript package. |
 | [cluster-mode](decisions/cluster-mode.md) | Looking like a Redis Cluster without its restrictions: whom to name as a leader, and when to say `MOVED`. |

@@ -2,7 +2,7 @@
 
 **Conclusion.** Each shard logs a record of its own part of a commit, in the entry that holds the writes. Records are packed into pages by commit timestamp, and a key's records point to each other.
 A consumer keeps only a cursor. With history on, `peak` kept 83 to 85% of its highest rate, and a trade took 375 more bytes on each replica. With it off, a worker runs 0.05% ± 0.4% more instructions.
-The engine now [compresses](compression.md) older pages, to about 200 bytes a trade.
+The engine now [compresses](compression.md) older pages, to about 200 bytes a trade. A page no longer asks every shard, since a coordinator now [keeps a stream from each](feed-streams.md).
 
 ## The problem
 
