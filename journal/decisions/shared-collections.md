@@ -52,7 +52,10 @@ The kind and the lifetime of a key are not rows, and cannot be undone in any ord
 - `ZINCRBY`s on one member take turns unless the set is their anchor. Sums of floats depend on their order, so they cannot be held in escrow. Whole numbers could be, with a new kind of change in history.
 - A read of a rank merges the tail each time. The last late commits of a burst stay there until the next write.
 - A pop or a trim needs the whole list, so a relay that takes events one by one makes the sales take turns.
+- A sale has five shards where a trade has two, and waits for the slowest. At 4,000 a second on the same busy cores, the median of `peak --indexed` was 22 to 107 ms while no node was paused, against 5 to 16 for `peak`. How much of that was the machine is not known.
 - Each collection is one thread's work, which bounds a single leaderboard however many machines there are.
+
+Removing members from a huge set with little memory is as slow as it was. Emptying a set of 300,000 at `--memory 128MiB` took 10.2 seconds, against 11.1.
 
 ## Streams, which are not built
 
@@ -71,4 +74,5 @@ A stream is a tail that is never merged, so it needs less than a list does.
 
 The simulator's clients make sales on two sorted sets, a set and a list, among pops, deletions, lifetimes, splits and faults. Its model checks every rank, size and order, in reads, pins, the feed and restores.
 Its rule that a transaction follows all that was acknowledged on its key now holds for each member, as it did for each field. Its check of strict serializability still takes any two writes of one collection to conflict.
-Each rule has a mutant in [`members.toml`](../../scripts/mutants.d/members.toml), which [a short test](../../core/shard/tests/protocol/members.rs) catches.
+Each rule has a mutant in [`members.toml`](../../scripts/mutants.d/members.toml), which [a short test](../../core/shard/tests/protocol/members.rs) catches. All 14 were caught in a build that switched them on at run time.
+With sales made the commonest request, 300 further seeds passed. `peak --indexed` also passed its check after one of three nodes had been paused and another killed.
