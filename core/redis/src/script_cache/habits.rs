@@ -1,6 +1,6 @@
 //! What a node has seen of the scripts that write across shards.
 //!
-//! Such a script is quickest at one leader, on keys that the other shards [lend](ScriptOp::Lend) to it. But
+//! Such a script is quickest at one leader, on keys that the other shards [lend](tallyport_model::step::ScriptOp::Lend) to it. But
 //! that locks the keys before the script has run. So its first call runs in its session, which shows how it
 //! uses each declared key, and later calls offer the same loans. A script that only reads never locks any.
 //! Nothing rests on this memory, since a call that does more than its loans allow comes back to its session.

@@ -1,4 +1,4 @@
-//! A sorted set's [tail](crate::collections::tail): the changes to members that its tree has yet to take.
+//! A sorted set's [tail]: the changes to members that its tree has yet to take.
 //!
 //! A member's row is always up to date. A commit that is [late](Turn::Late) leaves a note in place of changing
 //! the tree, and the next one that is not merges all the notes. So the tree's rows are written in the order of
