@@ -48,22 +48,37 @@ pub fn prefer_delegation(
     now: Instant,
     ctx: &TxnContext,
 ) {
-    let is_preferred = |request: &&mut LockRequest| {
-        let key = &ctx.cache[request.lock.key];
-        let fits = |value: &Blob| key.name.len() + value.len() <= MAX_BYTES;
-        request.mode == Mode::Exclusive
-            && ctx.locks.get_inflated(&request.lock).is_some()
-            && key.heat.rate(now) >= ctx.tuning.hot
-            // No member may then create the key or end its lifetime, which only the first would do.
-            && matches!(&key.value, Value::String(text) if fits(text))
-            // mutant: expiring_string_is_not_delegated
-            && key.meta.expires.is_none()
-            && plan.steps.len() <= MAX_STEPS
-            && value_set(plan, request.lock.key).is_some_and(fits)
-    };
-    for request in requests.iter_mut().filter(is_preferred).take(MAX_WRITES) {
-        request.mode = Mode::Delegated;
-    }
+    let preferred = requests.iter_mut().filter(|request| is_preferred(request, plan, now, ctx));
+    preferred.take(MAX_WRITES).for_each(|request| request.mode = Mode::Delegated);
+}
+
+/// Whether [`prefer_delegation`] would now change this one of a waiting job's requests.
+pub fn would_prefer(
+    (request, all): (&LockRequest, &[LockRequest]),
+    plan: &Plan,
+    now: Instant,
+    ctx: &TxnContext,
+) -> bool {
+    let is_delegable = |it: &&LockRequest| is_delegable(it, plan, now, ctx);
+    is_preferred(request, plan, now, ctx)
+        && all.iter().filter(is_delegable).take(MAX_WRITES).any(|it| it.lock == request.lock)
+}
+
+fn is_preferred(request: &LockRequest, plan: &Plan, now: Instant, ctx: &TxnContext) -> bool {
+    request.mode == Mode::Exclusive && is_delegable(request, plan, now, ctx)
+}
+
+fn is_delegable(request: &LockRequest, plan: &Plan, now: Instant, ctx: &TxnContext) -> bool {
+    let key = &ctx.cache[request.lock.key];
+    let fits = |value: &Blob| key.name.len() + value.len() <= MAX_BYTES;
+    key.heat.rate(now) >= ctx.tuning.hot
+        && ctx.locks.get(&request.lock).is_some()
+        // No member may then create the key or end its lifetime, which only the first would do.
+        && matches!(&key.value, Value::String(text) if fits(text))
+        // mutant: expiring_string_is_not_delegated
+        && key.meta.expires.is_none()
+        && plan.steps.len() <= MAX_STEPS
+        && value_set(plan, request.lock.key).is_some_and(fits)
 }
 
 /// The strings that a plan is to hold by delegation, each with the value that it sets.

@@ -99,13 +99,25 @@ impl Job {
         }
     }
 
-    pub(super) fn must_sleep_on(&self, request: &LockRequest, ctx: &TxnContext) -> bool {
+    pub(super) fn must_sleep_on(
+        &self,
+        request: &LockRequest,
+        now: Instant,
+        ctx: &TxnContext,
+    ) -> bool {
         match self.check_lock(request, ctx) {
             // mutant: waiter_wakes_to_share
             LockResult::Waits if self.could_share(request, ctx) => false,
-            // One that began to wait before its counter existed must wake to ask for delegation.
+            // One that began to wait before its key existed or was hot must wake to ask for delegation.
             LockResult::Waits => {
-                !(self.may_be_delegate() && delegation::is_preferred(request, ctx.locks, ctx.cache))
+                !self.may_be_delegate()
+                    || !delegation::is_preferred(request, ctx.locks, ctx.cache)
+                        && !overwrites::would_prefer(
+                            (request, &self.requests),
+                            &self.plan,
+                            now,
+                            ctx,
+                        )
             }
             LockResult::Uncertain => request.needs_exact_value,
             LockResult::Granted | LockResult::Crowded | LockResult::Fails(_) => false,

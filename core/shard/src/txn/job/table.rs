@@ -313,7 +313,9 @@ impl Jobs {
                 }
                 continue;
             }
-            let (number, heat) = key.heat.count(job.holds && request.is_unshareable(), job.arrived);
+            // Those who overwrite a string pile up on the first lock even when they can share it.
+            let piles_up = request.is_unshareable() || request.is_delegated_overwrite();
+            let (number, heat) = key.heat.count(job.holds && piles_up, job.arrived);
             self.rank.update(key.heat.rank(), job.arrived);
             // Any other coordinator may be about to hold or wait for locks in the wrong order.
             let is_known = job.is_anchor && !must_wait;

@@ -87,7 +87,7 @@ impl Leader {
             let job = &self.jobs.parked[&owner.attempt];
             let request = &job.requests[job.sleeps_on.expect("it is among the blocked requests")];
             let ctx = txn_context!(self);
-            if job.must_sleep_on(request, ctx) {
+            if job.must_sleep_on(request, clock.now(), ctx) {
                 done = Some(class);
             } else {
                 self.wake_job(owner.attempt, clock);
@@ -103,7 +103,9 @@ impl Leader {
         if job.requests.len() > FEW_LOCKS.get() {
             let mut later = job.sleeps_on.expect("it is a blocked request") + 1..job.requests.len();
             let ctx = txn_context!(self);
-            if let Some(next) = later.find(|&it| job.must_sleep_on(&job.requests[it], ctx)) {
+            if let Some(next) =
+                later.find(|&it| job.must_sleep_on(&job.requests[it], clock.now(), ctx))
+            {
                 coverage::reached("a large job goes on to sleep on a later lock");
                 job.stop_sleeping(ctx.locks);
                 return self.jobs.sleep(job, next, ctx);
