@@ -27,7 +27,7 @@ Three nodes of one worker and their callers shared three cores of a busy machine
 
 The build just before this change made 707 with two strings and 44,000 with one, in one run.
 
-**The run of 372.** Its third and fourth keys were new, and 2 of 20 more such starts stalled for a second or more. Two rules were changed for that. A request that began to wait before its string existed or was hot now wakes to ask for delegation. And overwriters who share a lock no longer raise its rank, since they pile up on the first lock and would turn the order round. AFTER
+**The run of 372.** Its third and fourth keys were new, and 2 of 20 more such starts stalled for a second or more. Two rules were changed for that. A request that began to wait before its string existed or was hot now wakes to ask for delegation. And overwriters who share a lock no longer raise its rank, since they pile up on the first lock and would turn the order round. After both, none of 12 starts had a refusal, and their retries fell from 660 to 3,600 to under 640.
 
 **Tests.** Random seeds seldom apply such writes out of order: one of 200 did. So scenarios delay half of the Resolves of a crowd, and then check every read and the whole feed. Those caught seven of eight planted bugs. The eighth delegates a string that has a lifetime, and needed a test of the protocol.
 Two older tests of taking turns had used blind writes, and now read the string too.
