@@ -1,6 +1,7 @@
 package tallyport
 
 import (
+	"hash/maphash"
 	"strings"
 	"sync"
 	"time"
@@ -15,8 +16,13 @@ const (
 	// A node that has failed to answer is skipped for this long, unless all the others have too.
 	skipFor      = 5 * time.Second
 	refreshEvery = 10 * time.Second
-	// After a failure, the map is fetched again this soon.
-	refreshSoonest = 250 * time.Millisecond
+	// After a failure, the map is fetched again this soon, or after the second time for each of its ranges.
+	refreshSoonest  = 250 * time.Millisecond
+	refreshPerRange = time.Millisecond
+	// Among more leaders than this, a client keeps to those of a few random slots, its homes. If every
+	// client sent to every node, their packets would fill the network.
+	maxRoutedNodes = 48
+	homeCount      = 4
 )
 
 var slotHash = crc16.MakeTable(crc16.CRC16_XMODEM)
@@ -45,6 +51,8 @@ type nodes struct {
 	byHost    map[string]*node
 	preferred *node
 	leaders   [slotCount]*node
+	homes     [homeCount]int
+	ranges    int
 	askedAt   time.Time
 	isStale   bool
 }
@@ -53,6 +61,10 @@ func newNodes(hosts []string, options redis.Options) *nodes {
 	n := &nodes{options: options, byHost: map[string]*node{}}
 	for _, host := range hosts {
 		n.named(host)
+	}
+	for nth := range n.homes {
+		// Before Go 1.20, math/rand gives every process the same numbers.
+		n.homes[nth] = int(new(maphash.Hash).Sum64() % slotCount)
 	}
 	n.preferred = n.all[0]
 	return n
@@ -150,7 +162,8 @@ func (n *nodes) noteServed(server *node, firstFailedAt time.Time) {
 func (n *nodes) beginRefresh() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if age := time.Since(n.askedAt); age < refreshSoonest || age < refreshEvery && !n.isStale {
+	age := time.Since(n.askedAt)
+	if age < refreshSoonest || age < refreshPerRange*time.Duration(n.ranges) || age < refreshEvery && !n.isStale {
 		return false
 	}
 	n.askedAt, n.isStale = time.Now(), false
@@ -160,13 +173,22 @@ func (n *nodes) beginRefresh() bool {
 func (n *nodes) adopt(ranges []redis.ClusterSlot) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.ranges = len(ranges)
+	distinct := map[*node]bool{}
 	for _, slots := range ranges {
 		if len(slots.Nodes) == 0 || slots.Start < 0 || slots.End >= slotCount {
 			continue
 		}
 		leader := n.named(slots.Nodes[0].Addr)
+		distinct[leader] = true
 		for slot := slots.Start; slot <= slots.End; slot++ {
 			n.leaders[slot] = leader
+		}
+	}
+	if len(distinct) > maxRoutedNodes {
+		leaders := n.leaders
+		for slot := range leaders {
+			n.leaders[slot] = leaders[n.homes[slot%homeCount]]
 		}
 	}
 }

@@ -15,7 +15,7 @@ def node(*arguments, **environment):
 
 
 def test_its_own_tests_pass(cluster):
-    node("--test", "test/client.test.js", HOSTS=",".join(cluster.hosts))
+    node("--test", "test/client.test.js", "test/slot-map.test.js", HOSTS=",".join(cluster.hosts))
 
 
 def test_it_logs_in_over_tls_and_reports_a_wrong_password():

@@ -180,7 +180,7 @@ class Client:
             for _, last, (host, port, *_), *_ in self._nodes[node].execute_command("CLUSTER", "SLOTS"):
                 host = host.decode() if isinstance(host, bytes) else host
                 leaders.append((last, self._number_of(f"[{host}]:{port}" if ":" in host else f"{host}:{port}")))
-            self._slot_map.leaders = leaders
+            self._slot_map.adopt(leaders)
 
     def _number_of(self, address: str) -> int:
         """The number of a node, which is added if it is new."""

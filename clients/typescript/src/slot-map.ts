@@ -5,8 +5,16 @@ import keySlot from "cluster-key-slot";
 import type { Key } from "./transaction.js";
 
 const REFRESH_MS = 10_000;
-/** After a failure, the map is fetched again this soon. */
+/** After a failure, the map is fetched again this soon, or after the second time for each of its ranges. */
 const MIN_REFRESH_MS = 250;
+const MS_PER_RANGE = 1;
+const SLOTS = 16_384;
+/**
+ * Among more leaders than this, a client keeps to those of a few random slots, its homes. If every
+ * client sent to every node, their packets would fill the network.
+ */
+const MAX_ROUTED_NODES = 48;
+const HOMES = 4;
 
 /** One range of slots in the reply to CLUSTER SLOTS: its first and last, its leader, and its replicas. */
 export type SlotRange = [number, number, ...[string, number][]];
@@ -15,6 +23,8 @@ export type SlotRange = [number, number, ...[string, number][]];
 export class SlotMap {
   isStale = false;
   #leaders: Uint16Array | undefined;
+  #ranges = 0;
+  readonly #homes = Array.from({ length: HOMES }, () => Math.floor(Math.random() * SLOTS));
   #askedAt = -Infinity;
 
   leader(key: Key): number | undefined {
@@ -24,16 +34,20 @@ export class SlotMap {
   /** Whether this caller is to fetch the map. The next refresh is timed from this one, even if it fails. */
   beginRefresh(): boolean {
     const now = performance.now();
-    if (now - this.#askedAt < (this.isStale ? MIN_REFRESH_MS : REFRESH_MS)) return false;
+    const least = this.isStale ? MIN_REFRESH_MS : REFRESH_MS;
+    if (now - this.#askedAt < Math.max(least, MS_PER_RANGE * this.#ranges)) return false;
     this.#askedAt = now;
     this.isStale = false;
     return true;
   }
 
   adopt(ranges: SlotRange[], numberOf: (host: string) => number): void {
-    this.#leaders ??= new Uint16Array(16_384);
+    const leaders = new Uint16Array(SLOTS);
     for (const [first, last, [host, port]] of ranges) {
-      this.#leaders.fill(numberOf(host.includes(":") ? `[${host}]:${port}` : `${host}:${port}`), first, last + 1);
+      leaders.fill(numberOf(host.includes(":") ? `[${host}]:${port}` : `${host}:${port}`), first, last + 1);
     }
+    const isLarge = new Set(leaders).size > MAX_ROUTED_NODES;
+    this.#leaders = isLarge ? leaders.map((_, slot) => leaders[this.#homes[slot % HOMES]]) : leaders;
+    this.#ranges = ranges.length;
   }
 }

@@ -195,7 +195,7 @@ pub struct Options {
     #[arg(long, help_heading = "Connections")]
     pub routed: bool,
     /// With --routed: keep to the leaders of this many slots, whatever a request's keys are, and
-    /// resend to any node. Generators that share a run spread their slots evenly
+    /// resend to the next of them. Generators that share a run spread their slots evenly
     #[arg(long, help_heading = "Connections", value_name = "N", requires = "routed", value_parser = value_parser!(u16).range(1..=16384))]
     pub homes: Option<u16>,
     /// With --routed, and --async or --multiplex: the threads share their connections, so that each

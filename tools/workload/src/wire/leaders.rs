@@ -27,7 +27,7 @@ pub struct Leaders {
     /// Every node that the first answer named, in order. One that joins later is not used.
     pub hosts: Vec<String>,
     host_of_slot: Vec<AtomicU16>,
-    /// With `--homes`, the slots whose leaders take every first copy.
+    /// With `--homes`, the slots whose leaders take every request.
     homes: Vec<Slot>,
     is_stale: AtomicBool,
 }
@@ -89,10 +89,14 @@ impl Leaders {
         }
     }
 
-    /// Where a request for this slot goes, if it matters.
-    pub fn host(&self, mut slot: Slot, is_resent: bool) -> Option<usize> {
-        if let Some(nth) = usize::from(slot.0).checked_rem(self.homes.len()) {
-            slot = Some(self.homes[nth]).filter(|_| !is_resent)?;
+    pub fn has_homes(&self) -> bool {
+        !self.homes.is_empty()
+    }
+
+    /// Where a request for this slot goes after so many resends, if that is known.
+    pub fn host(&self, mut slot: Slot, resends: u32) -> Option<usize> {
+        if let Some(nth) = (usize::from(slot.0) + resends as usize).checked_rem(self.homes.len()) {
+            slot = self.homes[nth];
         }
         let host = self.host_of_slot[usize::from(slot.0)].load(Relaxed);
         (host != NO_HOST).then_some(host.into())
@@ -105,11 +109,11 @@ impl Leaders {
 }
 
 #[test]
-fn first_copies_keep_to_their_homes_leaders_and_resends_go_anywhere() {
+fn requests_keep_to_their_homes_leaders_and_a_resend_goes_to_the_next() {
     let homes = homes_of(Share { index: 1, of: 2 }, 2);
     assert_eq!(homes, [Slot(8192), Slot(12_288)]);
     let host_of_slot = (0..Slot::COUNT).map(|slot| AtomicU16::new(slot / 4096)).collect();
     let leaders = Leaders { hosts: Vec::new(), host_of_slot, homes, is_stale: false.into() };
-    assert_eq!([0, 1, 16_382].map(|it| leaders.host(Slot(it), false)), [2, 3, 2].map(Some));
-    assert_eq!(leaders.host(Slot(0), true), None);
+    assert_eq!([0, 1, 16_382].map(|it| leaders.host(Slot(it), 0)), [2, 3, 2].map(Some));
+    assert_eq!(leaders.host(Slot(0), 1), Some(3));
 }

@@ -264,7 +264,7 @@ impl<T> Pool<T> {
 
     pub fn submit(&mut self, request: Request<T>, now: Instant) {
         let host = (self.leaders.as_ref())
-            .and_then(|it| it.host(request.command.slot()?, request.resends > 0));
+            .and_then(|it| it.host(request.command.slot()?, request.resends));
         if let Some((exchange, host)) = self.exchange.as_mut().zip(host)
             && !exchange.owns(host)
         {
@@ -474,7 +474,12 @@ impl<T> Pool<T> {
             let first = rand::random_range(0..self.links.len());
             let mut others = (first..self.links.len()).chain(0..first).filter(|&it| it != last);
             let has_room = |&index: &usize| self.links[index].room(usize::MAX) > 0;
-            let index = others.find(has_room).unwrap_or(last);
+            let Request { command, resends, .. } = &flight.request;
+            let home = (self.leaders.as_ref().filter(|it| it.has_homes()))
+                .and_then(|leaders| leaders.host(command.slot()?, resends + 1));
+            let is_home = |it: &usize| Some(self.links[*it].host) == home && has_room(it);
+            let index =
+                others.clone().find(is_home).or_else(|| others.find(has_room)).unwrap_or(last);
             let sent = Sent { at: now, ..sent };
             if has_room(&index) {
                 self.links[index].push(&flight.request.command, sent, self.is_async);
