@@ -58,6 +58,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [admission-control](decisions/admission-control.md) | A window for each destination, and why that alone did not stop the collapse. |
 | [shared-connection-overload](decisions/shared-connection-overload.md) | How a session tells too many callers from a bulk load, and refuses only the first. |
 | [overload-detection](decisions/overload-detection.md) | Where the time of failing overload seeds went, a quicker test of overload, and a delay target that suits real machines. |
+| [weak fleets](decisions/weak-fleets.md) | Why refusals fed themselves among machines whose cores are stolen, and how one swamped node failed a fleet. |
 | [one queue](decisions/one-queue.md) | One queue for each worker, why forty machines refused work while idle, low priority, and a share for resends. |
 | [pressure](decisions/pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
 | [congestion window](decisions/congestion-window.md) | One limiter that sees a full network, and why it is a window and not a rate. |

@@ -21,7 +21,7 @@ The first guess was that the nodes with the smallest engines were the weak ones.
 - **The first layout** moves followers by [the measure that rebalancing uses](../../core/placement/src/place.rs) until none has a better place. No replica of a new cluster then moves, in eleven shapes from 4 to 100 nodes. Forty nodes hold 30 to 40 replicas each.
 - **The log** is kept for a follower that is losing ground only up to 1.75 times its budget, which is before raft-engine copies. Queued trims are done as one. A node whose trimming is a whole budget behind takes no entries. [`bound.rs`](../../shell/storage/src/log/bound.rs) has the limits.
 - **A copy** [waits](../../core/replication/src/snapshot/pacing.rs) until its worker's other replicas have caught up, and until under 64 MiB of copies are under way there. A node that loses ground so sheds whole replicas until it can follow the rest.
-- **In a bulk load** there is no verdict on disks, and a leader's log may lag for 4 s. A leader that leaves for any reason is recorded as a [loan](measured-room.md), and its worker is held back for three minutes.
+- **In a bulk load** ([most of this was later taken back](weak-fleets.md#the-promise-in-a-bulk-load)) there is no verdict on disks, and a leader's log may lag for 4 s. A leader that leaves for any reason is recorded as a [loan](measured-room.md), and its worker is held back for three minutes.
 
 | option | verdict |
 |---|---|
@@ -51,4 +51,3 @@ On 40 machines, with these changes and those to admission and the links, half of
 - About 55 leaders were relieved in the load's first ten seconds, when few reports had shown which machines stay weak.
 - The tail for a copy is bounded only by half of the disk's room, since cutting it would begin the copy again.
 - A compaction of level 0 takes 3 GB beside 6 GB of rows for a while, which is now more than the log does.
-- Moves off full disks do not count what their target is growing by.

@@ -14,12 +14,14 @@
 //! | [`worker_permit`] | the limit on all shards together |
 //! | [`queue`] | those who wait, and who goes next |
 //! | [`refusal`], [`demand`] | who is refused, and how soon |
+//! | [`players`] | what a job of low priority costs the others |
 //! | [`keys`], [`line`](mod@line) | hot keys, whose leaders let their requests out |
 
 mod demand;
 mod gate;
 mod keys;
 mod line;
+mod players;
 mod queue;
 mod refusal;
 #[cfg(test)]
@@ -38,6 +40,7 @@ use self::{
     demand::Demand,
     gate::{Gate, Gates},
     keys::HotKeys,
+    players::PlayerDelay,
     queue::Queue,
     window::{Bounds, Window},
     worker_permit::WorkerPermit,
@@ -89,6 +92,7 @@ pub struct Admission {
     queue: Queue,
     worker_permit: WorkerPermit,
     demand: Demand,
+    players: PlayerDelay,
     /// Permits that are kept until these times, because their windows are less than one request.
     pausing: Vec<(Instant, GateId, u32)>,
     /// A reply that takes this many microseconds is overdue.
@@ -111,6 +115,7 @@ impl Admission {
             queue: Queue::default(),
             worker_permit: WorkerPermit::default(),
             demand: Demand::default(),
+            players: PlayerDelay::default(),
             pausing: Vec::new(),
             overdue_micros: micros(tuning.resend_timeout),
             late_replies: Default::default(),
@@ -250,6 +255,9 @@ impl Admission {
         tuning: &Tuning,
         now: Instant,
     ) {
+        if class == Class::Cold && !replies.was_locked {
+            self.players.note_reply(replies.micros);
+        }
         let gate = &mut self.gates.shards[class as usize][usize::from(shard.0)];
         if gate.window.stays_at_rest(replies.pressure)
             && gate.lane.is_none()
@@ -282,7 +290,7 @@ impl Admission {
             }
             Class::Hot => reported,
             // mutant: low_priority_yields_to_pressure
-            Class::Low => reported * LOW_PRIORITY_FACTOR,
+            Class::Low => (reported * LOW_PRIORITY_FACTOR).max(self.players.note_job()),
         };
         // Nobody reports a queue for a disk or in the network, and work whose reply is overdue is wasted.
         // mutant: long_round_trip_is_no_overload
@@ -352,6 +360,7 @@ impl Admission {
         CpuCost::EntryVisited.count_many(self.pausing.len());
         let ended: Vec<_> = self.pausing.extract_if(.., |(until, ..)| *until <= now).collect();
         ended.into_iter().for_each(|(_, id, cost)| self.release(id, cost));
+        self.players.advance(now);
         self.demand.advance(totals, self.is_overloaded(), now);
         let is_needed = self.is_congested() || !self.gates[GateId::Worker].window.has_room(1);
         let limit = self.worker_permit.advance(links, &self.demand, (running, is_needed), now);

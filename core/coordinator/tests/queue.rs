@@ -366,6 +366,30 @@ fn a_job_of_low_priority_gives_way_to_slight_pressure_and_gets_nobody_refused() 
     assert!((300..1500).contains(&served(&job)), "{} of {}", served(&job), job.len());
 }
 
+/// Its shard reports no pressure, and each of its requests in flight makes every reply 2 ms later.
+#[test]
+fn a_job_of_low_priority_gives_way_to_the_delay_that_it_causes_but_not_to_any_other() {
+    let mut rig = Rig::new(1, Manner(10, 0), Tuning::default());
+    rig.run_evenly(2000, 1);
+    let mut with_job = |calm: u64| {
+        let from = rig.millis + 4000;
+        rig.run(8000, |rig| {
+            let players =
+                rig.asked.iter().rev().take(400).filter(|it| !it.is_low && it.answer.is_none());
+            let jobs = rig.coordinator.running().saturating_sub(players.count());
+            rig.manners[0].0 = calm + 2 * jobs.min(50) as u64;
+            rig.read(0, false);
+            (0..usize::from(rig.waiting() < 10)).for_each(|_| rig.read(0, true));
+        });
+        let [players, job] =
+            [false, true].map(|is_low| rig.answers(from, |it| it.is_low == is_low));
+        let mean = players.iter().map(|it| it.1).sum::<u64>() / players.len() as u64;
+        assert!(mean < 2 * calm && served(&job) > 100, "{mean} ms, and {} served", served(&job));
+    };
+    with_job(10);
+    with_job(40);
+}
+
 #[test]
 fn in_an_overload_a_request_of_low_priority_is_refused_first() {
     let mut rig = Rig::new(1, Manner(10, 0), Tuning { max_window: 20, ..Tuning::default() });

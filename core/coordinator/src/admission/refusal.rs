@@ -24,9 +24,11 @@ impl Admission {
         self.queue.has_overloaded_line || self.queue.detector.overloaded_since().is_some()
     }
 
+    /// Whether many have lately been refused, or are about to be.
     #[inline]
     pub fn is_refusing_many(&self, now: Instant) -> bool {
         self.demand.is_refusing_many(now)
+            || self.queue.detector.overloaded_since().is_some() && self.demand.is_surging(now)
     }
 
     /// Whether the queue is overloaded, and not only by requests for hot keys.

@@ -618,3 +618,20 @@ fn a_node_that_is_starved_for_over_a_second_finds_itself_slow_unless_the_others_
         assert_eq!(detectors.found_slow(), found);
     }
 }
+
+#[test]
+fn under_heavy_writing_a_disk_is_compared_with_the_spells_that_others_have_had() {
+    let harness = Harness::formed(5);
+    for (sync, found) in [(400, vec![]), (1000, vec![(0, Cause::Disk)])] {
+        let mut detectors = Detectors::of(&harness);
+        for (slow, sync, length) in [(1, 400, 2), (2, 400, 2), (3, 400, 2), (0, sync, 5)] {
+            for (node, load) in detectors.loads.iter_mut().enumerate() {
+                let sync = Some(millis(if node == slow { sync } else { 7 }).into());
+                let log_rate = harness.tuning.heavy_log_rate;
+                *load = NodeMetrics { sync, log_rate, ..NodeMetrics::default() };
+            }
+            detectors.run(seconds(length));
+        }
+        assert_eq!(detectors.found_slow(), found);
+    }
+}

@@ -186,7 +186,24 @@ fn a_bulk_load_on_uneven_machines_moves_few_leaders() {
     assert!(changes_on_uneven_machines(true) < 100);
 }
 
-/// The first few disks that are slow lose their leaders, before any other has been.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn in_a_bulk_load_a_slow_disk_loses_its_leaders_within_five_seconds_and_gets_them_back() {
+    for offset in [0, 150, 300] {
+        let (mut overload, load) =
+            (cluster(2 * NODES as u16, 6 * USUAL_SLOWDOWN, true), Load::Resent(2500.0));
+        overload.offer(load, seconds(2) + millis(offset)).unwrap();
+        let cluster = &mut overload.run.cluster;
+        let seen = cluster.events.len();
+        cluster.machines[4].disk.slow_down(Lane::Log, millis(150), cluster.now + seconds(5));
+        overload.offer(load, seconds(5)).unwrap();
+        let events = &overload.run.cluster.events;
+        assert_eq!(overload.shards_led_by(4), 0, "{:?}", &events[seen..]);
+        overload.offer(load, seconds(25)).unwrap();
+        assert_eq!(overload.shards_led_by(4), 2);
+    }
+}
+
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn heavy_writing_on_uneven_machines_moves_few_leaders() {
