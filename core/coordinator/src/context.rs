@@ -151,7 +151,8 @@ impl TaskContext {
         if !has_long_turns && !is_large && here.is_zero() {
             return Duration::ZERO;
         }
-        let for_turns = deadline / 2 * u32::from(has_long_turns);
+        let for_turns =
+            (COMMITS_PER_REPLY * self.routes.lasting_lateness(shard, now)).min(deadline / 2);
         let elsewhere = self.routes.slowest_large_commit(now) * u32::from(is_large);
         let slowest = here.max(elsewhere);
         // mutant: untimed_commits

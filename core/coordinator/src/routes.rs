@@ -35,7 +35,7 @@ pub struct Routes {
     pub slots: SlotMap,
     /// How much longer than usual any shard's reply is awaited, because the whole cluster is late.
     pub grace: Duration,
-    /// The least by which work is sent again later than usual, because this worker's replies have been late.
+    /// The least by which work or a leader is given up later than usual, because this worker's replies have been late.
     pub extra_time: Duration,
     routes: Vec<Route>,
     troubles: Vec<Trouble>,
@@ -325,6 +325,11 @@ impl Routes {
         now < self.troubles[usize::from(shard.0)].long_turns_until
     }
 
+    /// How late its leader's answers are, if it keeps answering late.
+    pub fn lasting_lateness(&self, shard: GroupId, now: Instant) -> Duration {
+        self.troubles[usize::from(shard.0)].lateness * u32::from(self.has_long_turns(shard, now))
+    }
+
     /// A commit has taken this long so far.
     pub fn note_commit_time(&mut self, shard: GroupId, time: Duration, now: Instant) {
         if time >= self.slowest_commit(shard, now) {
@@ -373,12 +378,14 @@ impl Routes {
         leader_ping_answered: bool,
         now: Instant,
     ) {
-        let is_late = self.is_silent_for(shard, LATE_ANSWER, now);
+        let silence = self.silence(shard, now);
         let at = usize::from(shard.0);
         let (route, trouble) = (&mut self.routes[at], &mut self.troubles[at]);
-        if is_late && route.leader().or(trouble.suspect) == Some(node) {
+        if silence >= LATE_ANSWER && route.leader().or(trouble.suspect) == Some(node) {
             // One late answer may be the end of a stall, after which the leader is as quick as ever.
+            let earlier = std::mem::replace(&mut trouble.lateness, silence);
             if trouble.answered_late.replace(now).is_some_and(|last| now - last < SLOW_LEADER_TTL) {
+                trouble.lateness = (earlier + silence) / 2;
                 trouble.long_turns_until = now + SLOW_LEADER_TTL;
                 (self.last_slow_until, route.may_have_been_slow) = (trouble.long_turns_until, true);
             }
@@ -480,7 +487,7 @@ impl Routes {
                     if route.leader().is_some()
                         && now - first
                             >= self.troubles[at].scaled_timeout(tuning.leader_timeout, now)
-                                + grace =>
+                                + grace.max(self.extra_time) =>
                 {
                     coverage::reached("a silent leader is given up");
                     self.troubles[at].suspect = route.leader();

@@ -11,6 +11,8 @@ use tallyport_model::Instant;
 
 /// The rate of service is an average over about this many seconds.
 const RATE_SECONDS: f32 = 3.0;
+/// A higher rate that has been served for about this long, with no overload, is usual too.
+const LATEST_SECONDS: f32 = 0.3;
 /// In an overload, the *usual* rate takes this long to follow that down. What is served then says
 /// nothing about the demand.
 const USUAL_SECONDS: f32 = 60.0;
@@ -47,6 +49,7 @@ pub struct Totals {
 pub struct Demand {
     counted: (Totals, Instant),
     rate: f32,
+    latest_rate: f32,
     usual: f32,
     /// How many requests have lately come beyond the margin.
     excess: f32,
@@ -109,6 +112,11 @@ impl Demand {
         // mutant: shortfall_is_no_surge
         let memory = if is_overloaded { USUAL_SECONDS } else { 0.0 };
         self.usual = self.rate.max(self.usual * memory / (memory + seconds).max(f32::EPSILON));
+        self.latest_rate =
+            (self.latest_rate * LATEST_SECONDS + served) / (LATEST_SECONDS + seconds);
+        if !is_overloaded {
+            self.usual = self.usual.max(self.latest_rate);
+        }
     }
 
     /// Any demand is a surge until something has been served.
@@ -182,6 +190,11 @@ mod tests {
         assert_eq!(judge(&[(10, 100, 0, 0); 50]), (0, 0));
         assert_eq!(judge(&[[(10, 0, 0, 0); 15], [(10, 200, 150, 0); 15]].concat()), (0, 0));
         assert_eq!(judge(&[&[(600, 0, 0, 0)], &[(10, 700, 150, 0); 10][..]].concat()), (0, 0));
+    }
+
+    #[test]
+    fn a_higher_demand_that_is_served_soon_ceases_to_be_a_surge() {
+        assert!(judge(&[(10, 1000, 1000, 0); 1000]).0 < 260);
     }
 
     #[test]

@@ -55,12 +55,11 @@ impl PlayerDelay {
             return self.pressure /= 2.0;
         }
         let micros = sum as f32 / count as f32;
-        if self.calm_micros == 0.0 {
+        if self.calm_micros == 0.0 || self.stopped_for >= SETTLING_INTERVALS {
             self.calm_micros = micros;
         }
         // mutant: job_is_no_calm
-        let is_calm = self.job_runs_for == 0 || self.stopped_for >= SETTLING_INTERVALS;
-        if is_calm || micros < self.calm_micros {
+        if self.job_runs_for == 0 || micros < self.calm_micros {
             self.calm_micros += GAIN * (micros - self.calm_micros);
         }
         let pressure = micros / (TOLERATED.0 * self.calm_micros + TOLERATED.1);

@@ -24,6 +24,8 @@ const BUSY_ALLOWANCE: f32 = 4.0;
 /// The mailboxes are full if three replies in four report this, of at least so many replies.
 const FULL_MAILBOX: Pressure = Pressure(125);
 const REPLIES_PER_VERDICT: u32 = 30;
+/// They must stay so for this long to bring a limit in. What a stalled link delivers at once is gone sooner.
+const LASTING: Duration = Duration::from_millis(150);
 /// That counts as this wait on the links.
 const FULL_MAILBOX_WAIT: Duration = Duration::from_millis(30);
 /// The limit changes once so many new round trips have been timed, and by at most this factor.
@@ -63,6 +65,8 @@ pub struct WorkerPermit {
     /// The replies since the last verdict on the mailboxes, and those of them that came from a full one.
     replies: u32,
     from_full: u32,
+    /// Since when every verdict has been that they are full.
+    full_since: Option<Instant>,
     /// The last wait on the links that was known.
     link_wait: Duration,
 }
@@ -105,12 +109,15 @@ impl WorkerPermit {
         self.from_full = self.from_full.saturating_add(count * u32::from(pressure >= FULL_MAILBOX));
     }
 
-    /// Whether the mailboxes are full, once enough replies have come to tell.
-    fn judge_mailboxes(&mut self) -> Option<bool> {
+    /// For how many quarters of the replies the mailboxes were full, once enough have come to tell.
+    fn judge_mailboxes(&mut self, now: Instant) -> Option<u32> {
         (self.replies >= REPLIES_PER_VERDICT).then(|| {
             let replies = std::mem::take(&mut self.replies);
+            let quarters = std::mem::take(&mut self.from_full) / (replies / 4);
             // mutant: few_weak_nodes_limit_no_worker
-            std::mem::take(&mut self.from_full) >= replies / 4 * 3
+            let are_full = quarters >= 3;
+            self.full_since = self.full_since.or(Some(now)).filter(|_| are_full);
+            quarters
         })
     }
 
@@ -129,7 +136,9 @@ impl WorkerPermit {
         let are_links_full = links.mean.is_some() && self.link_wait >= ONSET && is_from_load;
         let least = (demand.rate() * LEAST_SPAN.as_secs_f32() * allowance).max(MIN_LIMIT);
         let Some(mut limit) = self.limit.take() else {
-            if self.judge_mailboxes() != Some(true) && !are_links_full {
+            let is_judged = self.judge_mailboxes(now).is_some();
+            let are_full = is_judged && self.full_since.is_some_and(|since| now - since >= LASTING);
+            if !are_full && !are_links_full {
                 return f32::INFINITY;
             }
             coverage::reached("a congestion window opens");
@@ -150,10 +159,13 @@ impl WorkerPermit {
         if has_samples
             && now - at >= if limit.is_for_links { TARGET + link_wait } else { LEAST_SPAN }
         {
-            let verdict = self.judge_mailboxes();
+            let verdict = self.judge_mailboxes(now);
             if limit.is_for_links || verdict.is_some() {
-                let wait = link_wait.max(FULL_MAILBOX_WAIT * u32::from(verdict == Some(true)));
-                limit.resize(wait, least, now);
+                let are_full = verdict.is_some() && self.full_since.is_some();
+                let wait = link_wait.max(FULL_MAILBOX_WAIT * u32::from(are_full));
+                // Mailboxes empty at once, but a link's queue shows only later.
+                let is_clear = !limit.is_for_links && verdict == Some(0);
+                limit.resize(wait, is_clear, least, now);
                 limit.resized = (now, links.samples);
             }
         }
@@ -165,12 +177,12 @@ impl WorkerPermit {
 }
 
 impl Limit {
-    fn resize(&mut self, wait: Duration, least: f32, now: Instant) {
+    fn resize(&mut self, wait: Duration, is_clear: bool, least: f32, now: Instant) {
         if wait > NO_QUEUE {
             self.queued_at = now;
         }
         let most = match self.needed_at >= self.resized.0 {
-            true if now - self.queued_at >= QUIET => MAX_STEP,
+            true if is_clear || now - self.queued_at >= QUIET => MAX_STEP,
             true => 1.0 + (1.0 / self.size).max(GROWTH),
             false => 1.0,
         };

@@ -55,6 +55,8 @@ pub(super) struct Trouble {
     /// When its leader last answered late, and until when it is taken to be having long turns.
     pub answered_late: Option<Instant>,
     pub long_turns_until: Instant,
+    /// The mean of its late answers, in which the latest counts for half.
+    pub lateness: Duration,
     /// The longest that a commit has lately taken, and when that is forgotten.
     pub slowest_commit: (Duration, Instant),
     /// Until when its disks are taken to be full.

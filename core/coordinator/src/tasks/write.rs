@@ -375,7 +375,10 @@ impl Write {
         }
         let anchor = self.parts[self.anchor].shard;
         // After a long wait for a lock, the anchor is silent only because nobody has asked it.
-        let may_yet_answer = now < since + context.tuning.ping_delay + context.routes.grace
+        let may_yet_answer = now
+            < since
+                + context.tuning.ping_delay
+                + context.routes.grace.max(context.routes.extra_time)
             && context.reach(anchor, now);
         // mutant: fresh_anchor
         // mutant: ask_quiet_anchor
