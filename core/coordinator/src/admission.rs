@@ -280,6 +280,14 @@ impl Admission {
         now: Instant,
     ) {
         let id = GateId::Shard(class, shard);
+        let is_patient =
+            now < self.late_until && class == Class::Cold && !self.demand.is_surging(now);
+        let overdue = match is_patient {
+            true => self
+                .overdue_micros
+                .max(micros(tuning.resend_timeout + self.extra_time(tuning, now))),
+            false => self.overdue_micros,
+        };
         let gate = &mut self.gates[id];
         let reported = replies.pressure.ratio();
         let mut pressure = match class {
@@ -294,9 +302,13 @@ impl Admission {
         };
         // Nobody reports a queue for a disk or in the network, and work whose reply is overdue is wasted.
         // mutant: long_round_trip_is_no_overload
-        if !replies.was_locked && replies.micros >= self.overdue_micros / 4 * 3 {
-            let lateness = replies.micros as f32 / self.overdue_micros as f32;
+        if !replies.was_locked && replies.micros >= overdue / 4 * 3 {
+            let lateness = replies.micros as f32 / overdue as f32;
             pressure = pressure.max(lateness.min(MAX_LATE_PRESSURE));
+        }
+        // A stall's replies come all at once, and over long round trips a window is slow to grow back.
+        if is_patient {
+            pressure = pressure.min(gate.window.gentle_pressure());
         }
         gate.window.adjust(pressure, replies.count, &self.bounds[class as usize], now);
         if !replies.was_locked && replies.micros >= micros(tuning.resend_timeout) / 2 {

@@ -110,8 +110,8 @@ impl Demand {
         self.turns_for_resends = (self.turns_for_resends + served / TURNS_PER_RESEND).min(saved);
         self.rate = (self.rate * RATE_SECONDS + served) / (RATE_SECONDS + seconds);
         // mutant: shortfall_is_no_surge
-        let memory = if is_overloaded { USUAL_SECONDS } else { 0.0 };
-        self.usual = self.rate.max(self.usual * memory / (memory + seconds).max(f32::EPSILON));
+        let memory = if is_overloaded { USUAL_SECONDS } else { RATE_SECONDS };
+        self.usual = self.rate.max(self.usual * memory / (memory + seconds));
         self.latest_rate =
             (self.latest_rate * LATEST_SECONDS + served) / (LATEST_SECONDS + seconds);
         if !is_overloaded {

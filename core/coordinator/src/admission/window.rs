@@ -26,6 +26,8 @@ const USAGE_SAMPLES: f32 = 8.0;
 const TREND_ROUND_TRIPS: f32 = 4.0;
 /// The share of a full step that a window takes against its trend.
 const MIN_GAIN: f32 = 0.1;
+/// A pressure of this many times what suits a window still leaves its steps to its trend.
+const GENTLE_EXCESS: f32 = 1.5;
 /// Reports that come together are taken together, as long as a round trip still has this many steps.
 const STEPS_PER_ROUND_TRIP: f32 = 8.0;
 
@@ -139,6 +141,11 @@ impl Window {
     #[inline(always)]
     pub fn stays_at_rest(&self, pressure: Pressure) -> bool {
         pressure.0 < self.rest_pressure && HEADROOM * self.usage <= self.limit
+    }
+
+    /// The most pressure that shrinks it by small steps until the reports have agreed for some round trips.
+    pub fn gentle_pressure(&self) -> f32 {
+        GENTLE_EXCESS / self.limit.sqrt().sqrt().sqrt()
     }
 
     /// Moves towards the share for this pressure, by so many requests' part of a round trip's change.
