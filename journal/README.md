@@ -36,7 +36,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [waiting-for-memory](decisions/waiting-for-memory.md) | What prefetching gained, why encoding envelopes between workers did not, and the profile that is left. |
 | [core-instructions](decisions/core-instructions.md) | Counting what the core executes for a trade, and prototypes of shared Raft messages, steps encoded once, arrays of resolutions and reused buffers. |
 | [frames](decisions/frames.md) | One frame for each pair of workers and turn, records that are read in place, and one turn for the server and the simulator. |
-| [turn cost](decisions/turn-cost.md) | What an entry, a frame and a turn cost on three nodes and in a fleet, and a Raft of our own in place of raft-rs. |
+| [turn cost](decisions/turn-cost.md) | What an entry, a frame and a turn cost on three nodes and in a fleet, a Raft of our own in place of raft-rs, its short path, and why six nodes are not twice three. |
 | [light-load](decisions/light-load.md) | One thread for a lightly loaded node, the spacing of its turns and syncs, and sparing callers that await their answers. |
 | [direct-log](decisions/direct-log.md) | What a sync must cost, direct writes, and syncs that begin as a round ends. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |

@@ -17,7 +17,7 @@ Every check on its sender ran once for each message. An [earlier try](waiting-fo
 - **A frame takes its sender's lane.** Messages used to take their shard's, which sent two thirds of a coordinator's requests to another thread before the socket.
 - **A frame that arrives is copied once** into a reused buffer. Borrowing it from the socket's buffer would need a second type of frame, and most frames go to another thread anyway.
 - **Flat records are delivered kind by kind.** Any other message of the commit protocol ends such a run, or a `Release` could overtake its `Prepare` and leave keys locked until a timeout. That would be safe, but slow.
-- **Raft's appends, acceptances and rounds are flat,** and are decoded into owned messages, since a follower keeps its entries. Postcard cost them about 8,000 instructions a trade.
+- **Raft's appends, acceptances and rounds are flat,** and were decoded into owned messages until [the short path](turn-cost.md#the-short-path). Postcard cost them about 8,000 instructions a trade.
 - **The simulator cuts each frame between machines into frames of one record,** and still loses, repeats and delays each. So frames of many records are simulated only within a node, and the server's cutting of frames has tests of its own.
 
 ## Figures

@@ -1,7 +1,7 @@
 # What an entry, a frame and a turn cost
 
-**Tallyport has a Raft of its own, and does less for each record, frame and visit to a replica.** Raft, frames and the turn now cost a trade 35,000 instructions on three nodes, where they cost 59,000.
-In a busy fleet they cost 29,000 for 49,000, and in a lightly loaded one 75,000 for 139,000. **The aim was 28,000 on three nodes, and this misses it.** Misses of data fell much less than instructions did.
+**Tallyport has a Raft of its own, and a healthy group's messages take a short path through it.** Raft, frames and the turn cost a trade 24,000 instructions on three nodes, 22,000 in a busy fleet and 53,000 in a lightly loaded one.
+They cost 59,000, 49,000 and 139,000 at first, and 35,000, 29,000 and 75,000 before [the short path](#the-short-path). **The aim was to halve those last three, and this takes off only 24 to 32%.** Misses of code fell by less than a fifth, and no gain has yet been shown in time.
 
 ## The problem
 
@@ -74,11 +74,67 @@ Each cell has the instructions for a trade in Raft and the replica, and then in 
 - **A mistake:** an array of 32 empty views looked free, but the compiler copied all of its 6 KB for each wave. That cost `sparse` about 5,000 instructions and 300 misses of data, until the views went into a list that grows.
 - The gauge's own stand-ins are 7,000 to 16,000 of each total. They copy frames as a link would, and free entries as the disk's threads would.
 
+## The short path
+
+An entry still cost 13,000 instructions on its three replicas. Each message was an owned value that passed through two queues, and a follower had two whole visits for each entry.
+
+| option | why or why not |
+|---|---|
+| Raft writes all its messages into a buffer that the worker lends | Each would still be copied into its frame, and every rare message would need a view. |
+| **A [short path](../../core/replication/src/group/steady.rs) for four messages, which declines anything unusual** | It changes no term, role, leader or incarnation, so the rules for those stay in one place. Its few conditions each have a test and a mutant. |
+
+- **Only an append of one entry in its sender's term is flat.** That is what a leader sends as it proposes. Probes and catching up went back to postcard, and are delivered in their order among the flat ones.
+- **No acceptance waits in a queue.** A follower remembers which entries it owes an answer, and sends one when the last durable entry is of its leader's term, which shows by itself that the logs match.
+- **A follower has no turn for an entry.** It writes and accepts it, and applies up to 64 KB together at its next tick. Any other message makes it apply first, or a restarted replica would never be told who votes.
+- A follower copies small entries into shared buffers of 7 KB. Buffers of 8 KB cost 500 more for each trade, since jemalloc makes those one at a time.
+- A round's messages no longer say how healthy their sender is, which took 90 instructions to work out.
+- A frame whose sender goes by the same terms is checked in one test, and the wall clocks of all such frames are heard once. A record's head is decoded only where a field is used.
+
+Each cell again has Raft and the replica, and then frames and the turn. Each row includes those above it, and its steps were not measured apart.
+
+| | `small` | `fleet` | `sparse` |
+|---|--:|--:|--:|
+| before | 19,600; 15,600 | 8,700; 19,900 | 37,000; 37,600 |
+| the short path, and one visit for a follower | 11,500; 16,400 | | 22,500; 39,600 |
+| records opened once, one test of a stamp, and smaller inputs | 11,900; 15,100 | | 23,700; 33,700 |
+| followers without turns, and waves as linked lists | 10,300; 13,700 | | 21,300; 31,500 |
+| frames handed to the driver by themselves | 10,800; 13,100 | 5,900; 15,900 | 22,200; 30,800 |
+| instruction-cache misses, before | 238; 274 | 213; 255 | 1,284; 1,250 |
+| the same, after | 162; 268 | 163; 221 | 924; 1,163 |
+| misses of data in 1 MB, before | 257; 60 | 144; 129 | 709; 325 |
+| the same, after | 168; 70 | 110; 91 | 488; 309 |
+
+The gauge's stand-ins also fell by 3,000 in `sparse`, since they move inputs and effects as a driver does. The fourth row includes a quicker check of steps, worth about 600, and two fewer messages in `small`, which were other work.
+`sparse` times only 60 ms, so whether a round of checkpoints falls within that moves it by about 2,000.
+
+The random faults of `faults_cost_only_time` now met the case of seed 44 at seed 17. Its operator now also trusts a replica that a joint change has made the only voter, once the group has been stuck for half of its 20 seconds.
+
+## What did not help
+
+- **Huge pages for the program's code.** A cold turn runs about 200 KB from all over 37 MB, and a virtual machine pays for two walks at each miss of the TLB. Ten nodes took 200 trades a second each, and every other one had its code moved to memory that was advised to be huge.
+  Their workers used 1.8% less processor time, and 0.6% less with the halves exchanged. That is within the noise, so it was not built. Nobody checked what size of pages either half really had.
+- **Leaving every confirmation to the leader's round** would save most of a fleet's messages for acks, but costs a [round trip](follower-acks.md). Asking a follower for a local leader would send more messages than its shared round does [E]. Neither was built.
+- **A smaller head for frames.** Only about 8 of its 68 bytes can go without a memory of what each link has been told, which a relayed frame does not have.
+- **Ordering a replica's fields by heat.** By their sizes, the parts that a visit reads are 1,850 of a group's 2,224 bytes, so each part would have to be divided first. It was not done.
+
+## Six nodes of two cores
+
+Their ceiling should be 1.7 times that of three such nodes. **It is 1.5 times.** These are single runs on a noisy host, with 4,096 callers and the first two rows of the table above. Each figure but the first is for one trade.
+
+| nodes, cores and workers | trades a second | syncs | entries | turns | messages | packets | workers' µs; of that, in the kernel |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 3, 2 and 1, which is the default | 55,000 | 0.052 | 0.16 | 0.073 | 8.4 | 1.5 | 57; 15.5 |
+| 6, 2 and 1 | 84,000 | 0.047 | 0.22 | 0.099 | 14.0 | 2.65 | 74; 24.7 |
+| 3, 2 and 2 | 52,000 | 0.058 | 0.15 | 0.241 | 11.9 | 1.7 | 85; 25 |
+| 6, 2 and 2 | 57,000 | 0.066 | 0.25 | 0.387 | 18.6 | 3.7 | 159; 70 |
+
+The one worker of each node is full, and the load is even to within 4% at a fixed rate. So the ratio is that of the workers' costs, which would have to be within 18% of each other and differ by 30%.
+Half of the difference is the kernel's: a turn is as long, and has five peers to read and write in place of two. The other half goes with the messages. Among three nodes every coordinator has a replica of every shard, so it never asks for an ack, and among six it does so for half of them.
+Entries and syncs are not the cause, and a second worker makes it worse.
+
 ## What stands in the way
 
-No function is left that takes over 3,500 instructions on three nodes. An entry still costs about 13,000 on its three replicas.
-
-1. **Raft's messages are still owned values.** Each is moved through two queues and an enum of effects that is too large for registers, and an append allocates a list on both sides. Writing them straight into frames, and reading them in place, might save 5,000 on three nodes [E].
-2. **A replica's state is in a dozen allocations,** which a lightly loaded fleet finds cold at every visit. Its queues of effects and unsent messages could be lent by the worker, and its terms and followers kept inline.
-3. **Among [more than three nodes](read-copies.md), a read whose leader is on its own node makes a ReadIndex round.** In `sparse` those were 6 of a trade's 37 messages, and each wakes a replica.
-4. A shard's replies are copied from its own buffer into frames, and a frame's head is still 68 bytes. One frame for each node, in place of each worker, was not tried. Among 400 nodes it would gain nothing.
+1. **No function is large.** The largest of these parts opens requests and fetches their keys, with 4,600 instructions in `sparse`. A trade there has 36 messages in 27 frames. A frame takes about 250 instructions to open, seal and check, and a record about 200 to write and deliver.
+2. **A cold turn runs each piece of code once,** so its misses follow the number of kinds of work, and not their length. That is why misses fell half as much as instructions.
+3. **Raft is no longer where a fleet's time goes.** In a profile of 400 machines before the short path, no function of Raft's took over 0.12%. The heads were copies, the kernel and the transport.
+4. On three nodes of four cores, a build with the first two rows committed 121,000 trades a second, and the build before it 120,000. That ceiling has not been explained.

@@ -12,7 +12,7 @@ use crate::harness::{Harness, deliver, replica};
 
 /// A group that node 0 leads, and the end of its log.
 fn steady() -> (Harness, Position) {
-    let mut harness = Harness::new();
+    let mut harness = Harness::with_tail(1, true);
     harness.write(2);
     harness.run(100);
     let report = harness.report(1);
@@ -134,7 +134,7 @@ fn a_follower_that_has_put_off_applying_still_tells_a_restarted_replica_who_vote
 fn a_follower_applies_a_flood_of_entries_without_waiting_for_a_tick() {
     let (mut harness, last) = steady();
     let mut changes = Changes::default();
-    changes.push(Change::Put { row: b"row", value: &[0; 50_000] });
+    changes.push(Change::Put { row: b"row", value: &[0; 100] });
     let changes = changes.take();
     for index in last.index..last.index + 50 {
         answers(&mut harness, committing_entry_after(Position { index, ..last }, changes.clone()));
