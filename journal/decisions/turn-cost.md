@@ -105,9 +105,10 @@ Each cell again has Raft and the replica, and then frames and the turn. Each row
 | the same, after | 168; 70 | 110; 91 | 488; 309 |
 
 The gauge's stand-ins also fell by 3,000 in `sparse`, since they move inputs and effects as a driver does. The fourth row includes a quicker check of steps, worth about 600, and two fewer messages in `small`, which were other work.
-`sparse` times only 60 ms, so whether a round of checkpoints falls within that moves it by about 2,000.
+The allocator gave pages back by the real clock, which moved the total of `sparse` by up to 3,800 from run to run, and was 1,100 of the first row's. The script now turns that off.
 
 The random faults of `faults_cost_only_time` now met the case of seed 44 at seed 17. Its operator now also trusts a replica that a joint change has made the only voter, once the group has been stuck for half of its 20 seconds.
+After that, 460 further seeds of the random faults passed, and so did 100,000 stories of each kind among clones.
 
 ## What did not help
 
@@ -138,3 +139,5 @@ Entries and syncs are not the cause, and a second worker makes it worse.
 2. **A cold turn runs each piece of code once,** so its misses follow the number of kinds of work, and not their length. That is why misses fell half as much as instructions.
 3. **Raft is no longer where a fleet's time goes.** In a profile of 400 machines before the short path, no function of Raft's took over 0.12%. The heads were copies, the kernel and the transport.
 4. On three nodes of four cores, a build with the first two rows committed 121,000 trades a second, and the build before it 120,000. That ceiling has not been explained.
+5. Three nodes with 480 shards took 4,000 trades a second on a machine that was very busy. The workers used 422, 425 and 389 µs for each before all this, and 233, 398 and 385 after it, in turn. The first of those later runs was starved of cores and so had fuller turns. **So no gain in time has been shown.**
+6. Among [more than three nodes](read-copies.md), a read whose leader is on its own node still makes a ReadIndex round. Those are 6 of the 36 messages in `sparse`.
