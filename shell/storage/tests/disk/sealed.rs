@@ -11,7 +11,8 @@ use fastrand::Rng;
 use tallyport_model::{
     Blob, GroupId,
     disk::*,
-    rows::{Change, Changes, Query, Range, Row},
+    history::Partition,
+    rows::{Change, Changes, Query, Range, Row, Share},
 };
 use tallyport_storage::{Config, OpenError};
 
@@ -353,5 +354,35 @@ fn sealed_families_are_made_if_they_never_had_rows_and_missed_if_they_had() {
         drop_families(dir.path(), lacking);
         let opened = Harness::try_open(&config(dir.path()));
         assert!(matches!(opened, Err(OpenError::Damaged(_))));
+    }
+}
+
+#[test]
+fn a_share_of_the_feed_has_just_its_own_pages_wherever_they_lie() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut harness, mut model, mut random) =
+        (open(dir.path(), 1), Model::new(), Rng::with_seed(1));
+    let bucket = |number: u64| [HISTORY, &number.to_be_bytes()].concat();
+    // The first are packed, the next are late and so loose, and the last are still staged.
+    for (buckets, pages) in [(0..60, 0..100u64), (10..20, 100..110), (50..70, 110..120)] {
+        let name = |number, page: u64| [bucket(number), page.to_be_bytes().into()].concat();
+        let names =
+            Vec::from_iter(buckets.flat_map(|it| pages.clone().map(move |page| name(it, page))));
+        model.extend(names.iter().map(|row| (Blob::new(row), Blob::new(VALUE))));
+        let bodies = vec![body(names.iter().map(|row| Change::Put { row, value: VALUE }))];
+        harness.ask(0, DiskOp::Checkpoint { bodies, applied: applied(1) });
+        if pages.end < 120 {
+            flush(&mut harness, 0);
+        }
+    }
+    for _ in 0..300 {
+        let count = [1, 2, 5, 30, 1000][random.usize(..5)];
+        let query = Query::Share(Box::new(Share {
+            from: Blob::new(&bucket(random.u64(..75))),
+            until: Blob::new(&bucket(random.u64(..90))),
+            partition: Partition { index: random.u16(..count.min(80)), count },
+            max_bytes: random.usize(1..200_000),
+        }));
+        assert!(harness.load(0, query.clone()) == query.answer(&model), "{query:?}");
     }
 }
