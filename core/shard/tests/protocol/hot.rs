@@ -129,8 +129,10 @@ fn queue_after_ten_more(first: usize, milliseconds: u64) -> usize {
     let send = |harness: &mut Harness, n: usize| {
         harness.use_coordinator_ahead_by(0);
         // A coordinator that was told of the crowd would make the key its anchor, and not hold it.
+        harness.delay(Hot);
         harness.delay(Other);
         let ticket = harness.send(&format!("SET a{n} 1, SET b {n}"));
+        harness.intercept(Hot);
         harness.intercept(Other);
         ticket
     };
