@@ -1,7 +1,7 @@
 # Direct writes, and syncs in step with rounds
 
 **Conclusion.** The log is still raft-engine's, in the same format. It now writes whole pages past the kernel's cache, and a lightly loaded node begins a sync just as every fourth round ends.
-That takes about 15% off the log's thread at the ceiling, and 20 to 30% at a light load. **One wake-up for each sync was not reached, and a log of our own would not reach it.** Three of the four are the kernel's own waits for the device.
+That takes about 15% off the log's thread at the ceiling, and from nothing to 30% at a light load, where the runs were noisy. **One wake-up for each sync was not reached, and a log of our own would not reach it.** Three of the four are the kernel's own waits for the device.
 
 ## The problem
 
@@ -51,7 +51,8 @@ The builds had the `quick` profile and ran in turn, twice, on four cores of a bu
 | 3 nodes, 32 callers: µs a sync | 78, 81 | 86, 81 |
 | the same in one build, by a switch | 102, 89 | 90, 91 |
 
-The run with 455 syncs a second must have spent much of its time without pauses. Small writes gain nothing that could be told from the noise.
+At first a node with a thread for each worker could sync after two and a half intervals, since some thread's round is always just ending. It now waits for three, as it did before.
+Three later runs on overloaded cores still made 393 to 466 syncs a second, for 181 to 193 µs a trade, and the build before made 370, for 182. Presumably the nodes then left one thread or their pauses. **So the gain at a light load was seen only in the calmer runs.** Small writes gain nothing that could be told from the noise.
 
 ## What it costs
 

@@ -325,10 +325,10 @@ impl Disk {
         }
     }
 
-    /// Says that a round of turns has ended, and that the next comes `interval` after it began. Unless that is
-    /// zero, the log syncs at the end of one round in so many.
-    pub fn end_round(&self, interval: std::time::Duration, rounds_per_sync: u32) {
-        self.shared.log.beat.end_round(interval, rounds_per_sync);
+    /// Says that a round of turns has ended. The log begins a sync at the first such moment that is
+    /// `interval` after it began the last.
+    pub fn end_round(&self, interval: std::time::Duration) {
+        self.shared.log.beat.end_round(interval);
     }
 
     fn route(&self, requester: Requester, work: DiskOp, writes: &mut Vec<log::Job>) {

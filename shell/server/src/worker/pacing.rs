@@ -5,7 +5,7 @@
 //! together. When they are sparse a pause would gather nothing, and it makes none.
 //!
 //! The more peers a node has, the fewer of its messages share a packet, so the longer it pauses. While
-//! it does, it also [spaces its log's syncs](ROUNDS_PER_SYNC). A pause that finds little is not tried
+//! it does, it also [spaces its log's syncs](Pacer::sync_interval). A pause that finds little is not tried
 //! again for a while, and there is none while it would slow the node's [callers](super::callers) down.
 //!
 //! A worker that is [pinned](crate::resources::scheduling) to a core of its own waits by
@@ -34,9 +34,9 @@ pub const LONGEST_INTERVAL: Duration = Duration::from_micros(1400);
 const GATHERED: (u32, u32) = (3, 2);
 /// After it has gathered too little, it is left alone for this many samples, which double with each failure in a row.
 const RESTS: (u32, u32) = (2, 64);
-/// Syncs are this many long intervals apart, on one thread and on several. On one, each begins just as a
-/// round ends and is answered in the next, so four add no more to a trade than three do otherwise.
-pub const ROUNDS_PER_SYNC: (u32, u32) = (4, 3);
+/// Syncs are at least this many half long intervals apart, on one thread and on several. On one, each begins
+/// just as the fourth round ends and is answered in the next, which adds no more to a trade than three otherwise do.
+const HALF_ROUNDS_PER_SYNC: (u32, u32) = (7, 6);
 /// How often the pacer decides how long to pause.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// A shorter sleep would cost more than the wake-up that it might save.
@@ -103,12 +103,17 @@ impl Pacer {
         self.messages = self.messages.saturating_add(messages as u32);
     }
 
+    /// The least time between two of the log's syncs that this thread's pauses leave room for.
+    pub fn sync_interval(&self, is_gathered: bool) -> Duration {
+        let (on_one, on_several) = HALF_ROUNDS_PER_SYNC;
+        self.interval_in_use() * if is_gathered { on_one } else { on_several } / 2
+    }
+
     pub fn hold_off(&mut self, is_held_off: bool) {
         self.is_held_off = is_held_off;
     }
 
-    /// The long interval, or zero.
-    pub fn interval_in_use(&self) -> Duration {
+    fn interval_in_use(&self) -> Duration {
         if self.is_held_off { Duration::ZERO } else { self.long_interval }
     }
 

@@ -15,7 +15,7 @@ use super::{
     crew::{Crew, GATHERER},
     driver::{Driver, TurnTerms},
     gathering::Gathering,
-    pacing::{FEW_PEERS, Pacer, ROUNDS_PER_SYNC},
+    pacing::{FEW_PEERS, Pacer},
     watchdog::TurnCounter,
 };
 use crate::{mailbox::await_any, peers::Plane, system};
@@ -89,11 +89,9 @@ impl<'a> Rounds<'a> {
                 break;
             }
         }
-        let interval = self.pacer.interval_in_use();
+        let interval = self.pacer.sync_interval(self.crew.is_gathered());
         if turns > 0 && (self.thread == GATHERER || !interval.is_zero()) {
-            let rounds =
-                if self.crew.is_gathered() { ROUNDS_PER_SYNC.0 } else { ROUNDS_PER_SYNC.1 };
-            node.disk.end_round(interval, rounds);
+            node.disk.end_round(interval);
         }
         let now = node.now();
         for plane in &self.planes {
