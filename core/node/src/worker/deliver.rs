@@ -3,6 +3,9 @@
 //! What holds for a whole frame is checked once. The flat records of all the frames that have arrived
 //! are then [put in order](super::waves), and opened a few at a time so that their keys can be [fetched](Prefetch) together.
 
+#[cfg(test)]
+mod tests;
+
 use smallvec::SmallVec;
 use tallyport_model::{
     Address, Endpoint, GroupId, Message,
