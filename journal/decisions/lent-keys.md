@@ -36,6 +36,7 @@ To lock before running is wrong for some scripts, so a node learns from the runs
 
 - A lent key at first counted as contended once it was hot, which is 30 requests a second. Each caller's own hash reached that, so `timed_adds_take_turns` still ran in sessions, at 1,486 calls against 33,696. Now four requests must wait for the key at once.
 - Borrowing newly found keys looked harmless, since a script that fails goes back to its session. But buyers of the cheapest lot each borrowed a lot that was sold before they ran, and waited behind the sessions' reservations until their time was up. 1,000 buyers made 0.5 to 1.7 purchases a second, against 30 before, and one buyer alone made 159 against 345. Backing off did not help, because a request that times out never comes back. The commit "Offer loans ever more rarely while they come back, and test delegated strings further" has that design.
+  With the rule above `order_book_collapses` holds again. Its crowd made 33 and 35 purchases a second, against 51 and 55 for a build from before loans. That gap has not been traced.
 
 ## Time
 
@@ -59,6 +60,7 @@ In one run each, lending by itself took the hot wallet from 418 a second to 17,7
 
 - **The reservations and the sessions' checks of the time could not be deleted.** `RENAME` and its kin use the reservations, and blocks with `TIME` use the checks. So do scripts that declare no key, publish, list keys, chase keys, or have large keys on two shards, and requests with several scripts.
 - A script that chases keys needs its hot key held still while it finds the others. It would gain from blind adds that need no loan, but a lender could then fail after the commit.
+- `scripted_drop_livelocks` refuses to run where 30 buyers make over 2,000 purchases a second, which they now do.
 - Two hot keys of one script on different shards take turns, as they did.
 - A script that calls `TIME` on a busy key runs in its session if a clause's hot key is locked later.
 - One market is bound by its leader's thread. Running scripts takes 44% of that thread, of which the calls' own work is a third. Planning, locking and logging their steps take 17%, and no other part stands out.
