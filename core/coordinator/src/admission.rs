@@ -11,7 +11,7 @@
 //! | module | subject |
 //! |---|---|
 //! | [`gate`], [`window`] | each shard's share, and how it follows the pressure |
-//! | [`worker_permit`] | the limit on all shards together |
+//! | [`worker_permit`], [`span`] | the limit on all shards together |
 //! | [`queue`] | those who wait, and who goes next |
 //! | [`refusal`], [`demand`] | who is refused, and how soon |
 //! | [`players`] | what a job of low priority costs the others |
@@ -24,6 +24,7 @@ mod line;
 mod players;
 mod queue;
 mod refusal;
+mod span;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -42,6 +43,7 @@ use self::{
     keys::HotKeys,
     players::PlayerDelay,
     queue::Queue,
+    span::Span,
     window::{Bounds, Window},
     worker_permit::WorkerPermit,
 };
@@ -91,6 +93,7 @@ pub struct Admission {
     keys: HotKeys,
     queue: Queue,
     worker_permit: WorkerPermit,
+    span: Span,
     demand: Demand,
     players: PlayerDelay,
     /// Permits that are kept until these times, because their windows are less than one request.
@@ -114,6 +117,7 @@ impl Admission {
             keys: HotKeys::default(),
             queue: Queue::default(),
             worker_permit: WorkerPermit::default(),
+            span: Span::default(),
             demand: Demand::default(),
             players: PlayerDelay::default(),
             pausing: Vec::new(),
@@ -153,16 +157,27 @@ impl Admission {
     /// find room at its shards.
     #[inline]
     pub fn is_holding_back(&self) -> bool {
-        self.queue.len > 0 || self.worker_permit.is_limited()
+        self.queue.len > 0 || self.is_limited()
+    }
+
+    #[inline]
+    fn is_limited(&self) -> bool {
+        self.worker_permit.is_limited() || self.span.is_bounded()
     }
 
     /// Whether a request of this class must have the worker's permit.
     #[inline]
     pub fn needs_worker_permit(&self, class: Class) -> bool {
-        self.worker_permit.applies_to(class)
+        self.worker_permit.applies_to(class) || self.span.is_bounded() && class != Class::Low
     }
 
-    /// Whether requests wait for that.
+    /// Whether requests wait because the worker has fallen behind with those that it has started.
+    #[inline]
+    pub fn is_behind(&self) -> bool {
+        self.span.is_bounded() && self.is_congested()
+    }
+
+    /// Whether requests wait for the worker's permit.
     pub fn is_congested(&self) -> bool {
         self.waiting_at(GateId::Worker) > 0
     }
@@ -255,8 +270,11 @@ impl Admission {
         tuning: &Tuning,
         now: Instant,
     ) {
-        if class == Class::Cold && !replies.was_locked {
-            self.players.note_reply(replies.micros);
+        if class == Class::Cold {
+            self.span.note_replies(replies.count, replies.micros);
+            if !replies.was_locked {
+                self.players.note_reply(replies.micros);
+            }
         }
         let gate = &mut self.gates.shards[class as usize][usize::from(shard.0)];
         if gate.window.stays_at_rest(replies.pressure)
@@ -376,12 +394,13 @@ impl Admission {
         self.demand.advance(totals, self.is_overloaded(), now);
         let is_needed = self.is_congested() || !self.gates[GateId::Worker].window.has_room(1);
         let limit = self.worker_permit.advance(links, &self.demand, (running, is_needed), now);
-        self.gates[GateId::Worker].window.set_limit(limit);
+        let bound = self.span.advance(links.busy_share, self.demand.latest_rate(), now);
+        self.gates[GateId::Worker].window.set_limit(limit.min(bound));
     }
 
     /// Whether it needs no sweep.
     pub fn is_idle(&self) -> bool {
-        self.queue.is_idle() && self.pausing.is_empty() && !self.worker_permit.is_limited()
+        self.queue.is_idle() && self.pausing.is_empty() && !self.is_limited()
     }
 
     /// Whether a request that waits may be able to start, or a line may have a demand to send.

@@ -42,6 +42,8 @@ pub(crate) struct CoordinatorHost {
     pub lifetime_check: LifetimeCheck,
     /// The share of its time for which the worker has lately been computing.
     pub utilization: f32,
+    /// The share that it has spent in turns.
+    pub busy_share: f32,
     /// Until then, the worker's own want of a core may be what makes its links late.
     pub denied_until: Instant,
     script_time: ScriptTime,
@@ -105,6 +107,7 @@ impl CoordinatorHost {
             arrivals: Vec::new(),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             utilization: 0.0,
+            busy_share: 0.0,
             denied_until: Instant(0),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
             publisher: Publisher::new(endpoint, incarnation, doubts),
@@ -309,6 +312,7 @@ impl CoordinatorHost {
             agreed: millis(queueing.lateness_ms),
             samples: queueing.samples,
             utilization: self.utilization,
+            busy_share: self.busy_share,
         });
         self.coordinator.set_grace(router.grace());
         self.coordinator.tick(&mut router.clock);

@@ -92,6 +92,8 @@ pub struct SlowNodeDetector {
     peers: BTreeMap<NodeId, Peer>,
     /// The round trip to a healthy node of each zone that has a peer in it.
     distances: BTreeMap<String, Duration>,
+    /// The peak of the wait that is common among its neighbours, which fades within seconds.
+    common_wait: Duration,
     slow_state: SlowState,
     slow_nodes: Vec<(NodeId, Slowness)>,
     period_ends: Instant,
@@ -169,6 +171,7 @@ impl SlowNodeDetector {
             chosen: Vec::new(),
             peers: BTreeMap::new(),
             distances: BTreeMap::new(),
+            common_wait: Duration::ZERO,
             slow_state: SlowState::default(),
             slow_nodes: Vec::new(),
             period_ends: now,
@@ -366,8 +369,11 @@ impl SlowNodeDetector {
         // Only a minority can usefully be called slow, since a majority has to do the work.
         let slow = self.watched().filter(|peer| peer.says_slow.is_some()).count();
         let may_suspect_more = 2 * (slow + 1) <= self.watched().count();
-        let others = self.watched().map(|peer| peer.metrics);
-        let starvation = lateness::starvation(metrics, others).filter(|_| may_suspect_more);
+        let common = lateness::common_wait(self.watched().map(|peer| peer.metrics));
+        // mutant: all_starved_is_nobody_slow
+        self.common_wait = common.max(self.common_wait * 7 / 8);
+        let starvation = lateness::starvation(metrics, self.common_wait.max(self.grace / 2))
+            .filter(|_| may_suspect_more);
         self.slow_state.record_starvation(starvation);
 
         for (node, sample, finding) in findings {

@@ -134,6 +134,11 @@ impl Demand {
         self.rate
     }
 
+    /// The same, over only the last few tenths of a second.
+    pub fn latest_rate(&self) -> f32 {
+        self.latest_rate
+    }
+
     /// A leader has been lost. Returns whether that is news, since one fault's time is never extended.
     pub fn note_fault(&mut self, now: Instant) -> bool {
         let is_news = now >= self.recovery_ends;

@@ -25,6 +25,8 @@ const LATE_ARRIVAL: Duration = Duration::from_millis(10);
 /// Each write that leaves a lane lets so many reads pass it, up to this multiple of its window.
 const READS_PER_WRITE: f32 = 32.0;
 const MOST_PASSING: f32 = 4.0;
+/// The worker's own permit is the last bound, so it is overdrawn by little.
+const MOST_PASSING_WORKER: f32 = 0.25;
 
 /// Where the coordinator keeps a request that waits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -209,7 +211,8 @@ impl Admission {
 
     /// A write has left this gate's lane to start.
     pub fn note_write_started(&mut self, id: GateId) {
-        let most = MOST_PASSING * self.gates[id].window.limit();
+        let multiple = if id == GateId::Worker { MOST_PASSING_WORKER } else { MOST_PASSING };
+        let most = multiple * self.gates[id].window.limit();
         let lane = self.make_lane(id);
         lane.passes = (lane.passes + READS_PER_WRITE).min(most);
     }

@@ -57,6 +57,8 @@ pub struct LinkWait {
     pub samples: u64,
     /// The share of its time for which the worker has lately been computing.
     pub utilization: f32,
+    /// The share that it has spent in turns, with or without a core.
+    pub busy_share: f32,
 }
 
 #[derive(Default)]

@@ -55,10 +55,11 @@ impl Coordinator {
         }
     }
 
-    /// Whether the queue is overloaded, and this pressure of its own worker is enough to be the cause.
+    /// Whether the queue is overloaded, and this pressure of its own worker is enough to be the cause,
+    /// or requests wait because the worker has fallen behind.
     #[inline]
     pub fn is_full(&self, pressure: Pressure) -> bool {
-        self.admission.is_flooded() && pressure >= FULL_PRESSURE
+        self.admission.is_flooded() && pressure >= FULL_PRESSURE || self.admission.is_behind()
     }
 
     /// Whether requests wait for the worker's permit, and the links are to blame.

@@ -16,6 +16,8 @@ use tallyport_model::{Instant, Pressure};
 const CROWDED_TURN: u32 = 32;
 /// The delay is averaged over about this many targets, and the utilization over as many times that.
 const MEMORY: u32 = 4;
+/// A longer target than this lengthens neither average.
+const LONGEST_UNIT: Duration = Duration::from_millis(25);
 /// A thread that hardly gets a core must still report its queue.
 const MIN_CPU_SHARE: f32 = 0.4;
 /// The delay target and the first windows suit a cluster of up to this many nodes, and change up to that many.
@@ -135,7 +137,7 @@ impl PressureMeter {
 
     /// The averages, once `sample` has held for the time `length`.
     fn blend(&self, averages: Averages, sample: Averages, length: Duration) -> Averages {
-        let (length, target) = (length.as_secs_f32(), self.target.as_secs_f32());
+        let (length, target) = (length.as_secs_f32(), self.target.min(LONGEST_UNIT).as_secs_f32());
         let weight = |targets: u32| length / (length + target * targets as f32);
         // The floor keeps them clear of subnormal numbers, which are slow.
         let mix = |old: f32, new: f32, weight: f32| (old + (new - old) * weight).max(f32::EPSILON);

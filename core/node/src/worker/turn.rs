@@ -221,6 +221,7 @@ impl Worker {
         let utilization = self.pressure_meter.utilization();
         self.ctx.coordinator_host.utilization = utilization;
         self.ctx.busy_share = self.pressure_meter.busy_share();
+        self.ctx.coordinator_host.busy_share = self.ctx.busy_share;
         let queueing = self.ctx.router.lateness.queueing;
         let is_full = self.ctx.coordinator_host.coordinator.is_full(self.ctx.router.pressure);
         let backlog = self.backlog.end_turn(ended - began);

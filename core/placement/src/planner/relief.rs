@@ -254,7 +254,7 @@ impl Relief {
         map_store: &mut MapStore,
         may_copy: bool,
     ) {
-        if cluster_load.has_just_lost_a_node() {
+        if cluster_load.has_just_lost_a_node() || room.is_overloaded {
             return;
         }
         let unsettled = self.unsettled_workers(cluster_load, map_store.draft());

@@ -19,6 +19,9 @@ const LEAST_DENIAL: Duration = Duration::from_micros(500);
 /// of half a minute before it is.
 const IN_TURN_DIVISOR: usize = 5;
 
+/// A worker that usually shows this wait for admission is full for a sixth of its time.
+const OVERLOAD_WAIT: Duration = Duration::from_millis(50);
+
 /// A node, and the number of one of its workers.
 pub(super) type Worker = (NodeId, usize);
 
@@ -50,6 +53,8 @@ pub(super) struct Room<'a> {
     relieved: HashSet<NodeId>,
     /// Whether the median node logs as fast as in a bulk load.
     pub is_in_bulk: bool,
+    /// Whether the median worker is full now and then, so that a leader would be no better off anywhere.
+    pub is_overloaded: bool,
 }
 
 impl<'a> Room<'a> {
@@ -69,6 +74,9 @@ impl<'a> Room<'a> {
         let workers = available().flat_map(|node_load| {
             (0..node_load.leaders.workers()).map(|worker| (history(node_load.node), worker))
         });
+        let fullness =
+            workers.clone().map(|(it, worker)| it.usual(worker, |it| it.admission.get()));
+        let is_overloaded = median(fullness.collect()) >= OVERLOAD_WAIT;
         let figures = workers.map(|(history, worker)| {
             (history.usual(worker, Waits::total), history.latest(worker, Waits::denied_percent))
         });
@@ -80,6 +88,7 @@ impl<'a> Room<'a> {
         });
         Room {
             is_in_bulk: median(log_rates.collect()) >= cluster_load.liveness.tuning.bulk_log_rate,
+            is_overloaded,
             histories: available().map(|it| (it.node, history(it.node))).collect(),
             led,
             relieved,

@@ -140,9 +140,18 @@ pub fn lateness(
         .or_else(|| late_syncs(sample.least_sync?, sample, others, own))
 }
 
-/// Whether a node's `own` inputs wait for a core far longer than its neighbours' wait for anything.
-pub fn starvation(own: NodeMetrics, others: impl Iterator<Item = NodeMetrics>) -> Option<Slowness> {
-    let usual = median(others.map(|it| it.paused.max(it.working).max(it.starved).get()))?;
+/// The wait of the second worst of these neighbours, or of the worst if they are few. Where everybody is
+/// overloaded, most are between two backlogs at any one moment.
+pub fn common_wait(others: impl Iterator<Item = NodeMetrics>) -> Duration {
+    let mut waits =
+        Vec::from_iter(others.map(|it| it.paused.max(it.working).max(it.starved).get()));
+    waits.sort_unstable();
+    let skipped = usize::from(waits.len() > 3);
+    waits.into_iter().nth_back(skipped).unwrap_or_default()
+}
+
+/// Whether a node's `own` inputs wait for a core far longer than is `usual` among its neighbours.
+pub fn starvation(own: NodeMetrics, usual: Duration) -> Option<Slowness> {
     let slowness = Slowness { cause: Cause::Pauses, measured: own.starved, others: usual.into() };
     (own.starved.get() > 2 * usual + STARVATION_MARGIN).then_some(slowness)
 }

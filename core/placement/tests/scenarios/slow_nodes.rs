@@ -635,3 +635,16 @@ fn under_heavy_writing_a_disk_is_compared_with_the_spells_that_others_have_had()
         assert_eq!(detectors.found_slow(), found);
     }
 }
+
+#[test]
+fn where_all_are_starved_in_turn_none_finds_itself_slow() {
+    let mut detectors = Detectors::of(&Harness::formed(5));
+    for second in 0..20 {
+        for (node, load) in detectors.loads.iter_mut().enumerate() {
+            let is_starved = second % 3 == 0 || node == 0 && second > 0;
+            load.starved = millis(if is_starved { 400 } else { 0 }).into();
+        }
+        detectors.run(seconds(1));
+    }
+    assert_eq!(detectors.found_slow(), []);
+}

@@ -87,6 +87,8 @@ pub struct Clients {
     bystanders_waiting: usize,
     /// A machine that clients no longer call, although it runs.
     pub avoided: Option<usize>,
+    /// Whether players go to any machine, for want of the map.
+    pub are_routes_unknown: bool,
     /// Who led each shard when players last asked.
     routes: Option<(SlotMap, BTreeMap<GroupId, usize>)>,
     traffic: Traffic,
@@ -110,6 +112,7 @@ impl Clients {
             job_callers,
             bystanders_waiting,
             avoided,
+            are_routes_unknown: false,
             routes: None,
             traffic,
             rng,
@@ -127,7 +130,7 @@ impl Clients {
             Load::Open(rate) | Load::Resent(rate) | Load::Routed(rate) => rate,
             Load::Closed(_) => 0.0,
         };
-        if let Load::Routed(_) = load {
+        if matches!(load, Load::Routed(_)) && !self.are_routes_unknown {
             let slots = cluster.map.as_ref().expect("it has formed").slots_with(u16::MAX);
             let leaders = cluster.leaders().into_iter().map(|(shard, it)| (shard, it.0));
             self.routes = Some((slots, leaders.collect()));

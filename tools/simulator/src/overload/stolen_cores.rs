@@ -10,6 +10,9 @@ const SLOWDOWN: u32 = 2 * USUAL_SLOWDOWN;
 /// It has the delay target of a fleet of this many.
 const REAL_NODES: f64 = 40.0;
 
+/// A fleet of this many is in three zones.
+const ZONED_NODES: usize = 9;
+
 /// The unluckiest machine loses the share `most_stolen` of its core.
 fn fleet(nodes: usize, most_stolen: f64, seed: u64) -> OverloadRun {
     fleet_with_target(nodes, most_stolen, seed, REAL_NODES / nodes as f64)
@@ -28,6 +31,9 @@ fn fleet_with_target(nodes: usize, most_stolen: f64, seed: u64, factor: f64) -> 
         fixed_load: None,
     };
     let mut overload = OverloadRun::new(scenario, seed, Trace::new(None));
+    if nodes == ZONED_NODES {
+        overload.run.cluster.setup.zones = 3;
+    }
     let tuning = &mut overload.run.cluster.setup.tuning;
     tuning.delay_target = tuning.delay_target.mul_f64(factor);
     tuning.placement.heavy_log_rate /= 4 * SLOWDOWN;
@@ -94,4 +100,47 @@ fn a_swamped_node_that_no_window_protects_is_soon_relieved() {
     overload.set_quota(5, Some((Duration::from_micros(350), millis(1))));
     let (served, refusals) = overload.serve_players(36_000.0);
     assert!(served >= 0.97 && refusals <= 0.1, "{served} are served, with {refusals} refusals");
+}
+
+/// No mailbox shows pressure, as when the cores go to relays and the kernel. Players go to any machine.
+/// Returns the share who are served within a second, six seconds after the trouble.
+fn goodput_holds(rate: f64, trouble: impl FnOnce(&mut OverloadRun, f64)) -> f64 {
+    let mut overload = fleet_with_target(ZONED_NODES, 0.2, 3, 1000.0);
+    overload.clients.are_routes_unknown = true;
+    overload.offer(Load::Routed(rate), seconds(2)).unwrap();
+    trouble(&mut overload, rate);
+    let after = overload.offer(Load::Routed(rate), seconds(6)).unwrap();
+    let goodput = overload.clients.goodput(&after);
+    let judged = overload.offer(Load::Routed(rate), seconds(1)).unwrap();
+    overload.offer(Load::Routed(rate), seconds(1)).unwrap();
+    let served = share_served_within(overload.clients.arrived_in(&judged).iter(), seconds(1));
+    let changes = overload.changes_since(after.start);
+    let story = format!("{goodput:.0}/s, then {served:.4} are served, {changes:?}");
+    println!("{story}");
+    assert!(goodput >= 0.8 * rate && changes.0 <= 12, "{story}");
+    let cluster = &mut overload.run.cluster;
+    cluster.network.impairments.clear();
+    cluster.in_service().into_iter().for_each(|it| cluster.start(it));
+    overload.check_the_answers();
+    served
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_fleet_whose_reports_hold_nothing_back_recovers_from_a_surge() {
+    let served = goodput_holds(13_500.0, |overload, rate| {
+        let surge = overload.offer(Load::Routed(3.0 * rate), seconds(4)).unwrap();
+        println!("{}", overload.clients.describe(&surge));
+    });
+    assert!(served >= 0.98, "{served}");
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_fleet_whose_reports_hold_nothing_back_keeps_its_goodput_without_a_zone() {
+    // That is all that the other two zones can serve.
+    goodput_holds(18_000.0, |overload, rate| {
+        (0..ZONED_NODES).step_by(3).for_each(|it| overload.run.cluster.crash(it));
+        overload.offer(Load::Routed(rate), seconds(3)).unwrap();
+    });
 }
