@@ -2,7 +2,7 @@
 
 **Conclusion.** Admission's windows were the smaller part of it. Too many nodes were called slow, and their leaders filled the rest. Resends were taken for a surge, which was refused at once and so came back sixteen times. Late work was done twice.
 Among a thousand coordinators no window can protect a worker, so a worker now protects itself. In a simulated fleet that used to stop answering within six seconds, 99.9% of requests are served within a second.
-**None of this had been run on real machines when it was written.** [Load control](../../docs/internals/load-control.md) describes the result.
+On 135 real machines that left 0.06% of a steady load failing, but a surge still collapsed them. **The [bound](#a-surge-on-135-machines) that answers that had run only in the simulator when this was written.** [Load control](../../docs/internals/load-control.md) describes the result.
 
 ## How we knew
 
@@ -43,6 +43,19 @@ A turn is now bounded by time, stale requests are dropped, pushes wait, and a st
 
 Another node, which led nothing and had lost three cores of four, served 60 requests a second and refused 36,000. Its own stalls made all of its links late, which shut its permit down to two requests. A worker that is denied its core now heeds only the lateness that its peers share. No simulated link stalls with its worker, so **that rule has no test.**
 
+## A surge on 135 machines
+
+A threefold surge, or the loss of a zone, left 2 to 10% of the goodput a minute later. Each worker had 5,000 started requests, where 170 is calm, and nearly all died of old age.
+The cores went to relays and the kernel, and pressure leaves out the wait for a core, so no permit closed. The new verdict of starvation made it worse, with 286 verdicts and 3,900 elections. It compared a node with its median neighbour at one moment, when most are between two backlogs.
+
+A busy worker whose replies are slow now keeps in flight only what it finishes in 0.2 s. A limit that follows the rate cannot overshoot as one that doubles would, when its feedback is a second late. A starved node goes by its second worst neighbour of the last seconds.
+
+| nine simulated nodes whose pressure is switched off | without the bound | with it |
+|---|---|---|
+| 13,500 a second, tripled for 4 s | 13% were still not served within a second, 6 s later | all were |
+| 18,000 a second, tripled | not run; at 22,000 a call went unanswered for 3 s | goodput 10,000 to 42,000, and 97% within a second 6 s later |
+| 18,000 a second, and a zone is lost, which leaves no room | 7,800 a second after 5 s, and then a call went unanswered | 17,500, with 73% within a second |
+
 ## Long round trips
 
 `long_and_uneven_round_trips_get_nobody_refused` allows 48 refusals. It proved chaotic: small changes gave from 2 to 3,095. Each row has the changes above it, and four to eight seeds.
@@ -77,6 +90,6 @@ A job now also [gives way to the delay](../../core/coordinator/src/admission/pla
 ## What is left
 
 - Nothing was deleted. The marks of resends are what ends a surge among clients that resend, and the simulator's overload runs lack them. So a simulated load that starts at once above capacity stays a surge, and decays.
-- Of 40 fresh overload seeds from 72,000, on three or four nodes, 35 passed before the last two sections' changes. Three of the failures have mixed transactions or bundles, and one has races. Long surges and wide clusters were not sampled.
+- Of 40 fresh overload seeds from 72,000, on three or four nodes, 35 passed before the changes for surges, long round trips and low priority. Four of the failures have mixed transactions or bundles, and one has races. Long surges and wide clusters were not sampled.
 - Seed 16, a pause at 70% load, has little margin. The node that returns is half idle for three seconds, until it is steady enough for its leaders.
 - A job on a coordinator that has no other clients heeds only pressure. A low request still does not yield in a hot key's line or in the room for large writes.
