@@ -383,7 +383,7 @@ impl TxnRecords {
     /// it next has anything to do that cannot wait, as far as the pages that are closed go.
     pub fn sweep(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) -> Option<Instant> {
         // A participant may keep its answer back for `resend`, while one of its voters lags.
-        let (mut sent, interval) = (0, (tuning.resend + tuning.grace).max(tuning.resend * 5 / 2));
+        let (mut sent, interval) = (0, (tuning.resend + tuning.grace).max(tuning.resend * 7 / 4));
         let due = loop {
             let first = self.pages.walk_to(Walk::Reminders, |page| page.unresolved_records > 0);
             let first = first.map(|it| self.pages.page(it));
