@@ -81,6 +81,7 @@ A slow disk then loses its leaders after 3.5 s. On nine uneven machines, 54 shar
 
 Three real nodes on one core gave a job of pipelined writes 53,000 a second at low priority, and 52,000 without. Its few large requests make little pressure, and the wait for a core is left out of that.
 A job now also [gives way to the delay](../../core/coordinator/src/admission/players.rs) of the other requests at its coordinator. In the simulator it takes the p99 from 15 to 23 ms, and gets 24% of the capacity, where it took it to 24 and got 26%.
+On that one core, in one run each on a busy machine, the job now gets 25,000 a second. The trades' median is 15 ms beside it, where it was 25 and calm is 7. **Their p99 is still 49 ms against a calm 14,** so the aim of twice is missed there.
 
 ## Wrong guesses
 
