@@ -15,7 +15,7 @@ Its hosts take from 10 to 60% of each core, in stalls of up to 150 ms. Its playe
 | with a delay target 20 times as long, which is hardly any admission | 95%, and the same | 7 | 44,300 | 13,900 |
 | Pauses are compared with the worst that most neighbours have just had, a Resolve is resent after 500 ms, and a full worker is crowded. | 99.97% | 0 | 1,600 | 1,300 |
 
-Those three changes were not measured apart. The emptied nodes ran at 10% of a core beside others at 90%. A third of all Resolves were resent even in calm, since a participant keeps its answer back for as long as the anchor waited. The 500 ms later became 350, since a lost Resolve then outlasted what a scenario of a split allows.
+Those three changes were not measured apart. The emptied nodes ran at 10% of a core beside others at 90%. A third of all Resolves were resent even in calm, since a participant keeps its answer back for as long as the anchor waited. The 500 ms later became 350, since a lost Resolve then outlasted what a scenario of a split allows. That took the loss of a zone below from 17,500 a second to 13,800, so a worker whose replies are late gives its shards the same extra time, which brought back 17,200.
 
 ## A fleet that is too weak
 

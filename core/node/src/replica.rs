@@ -455,7 +455,9 @@ impl Replica {
             });
             if leader.deadline().is_some_and(|due| due <= now) {
                 // What the shard is waiting for may be in the backlog, and so may the replies to its replies.
-                leader.set_grace(ctx.router.grace().max(2 * ctx.router.backlog));
+                let late =
+                    ctx.coordinator_host.coordinator.extra_time(now).max(2 * ctx.router.backlog);
+                leader.set_grace(ctx.router.grace().max(late));
                 leader.tick(&mut ctx.router.clock);
             }
         }

@@ -62,6 +62,12 @@ impl Coordinator {
         self.admission.is_flooded() && pressure >= FULL_PRESSURE || self.admission.is_behind()
     }
 
+    /// How much longer than usual replies are awaited, because many have lately been late.
+    #[inline]
+    pub fn extra_time(&self, now: Instant) -> Duration {
+        self.admission.extra_time(&self.context.tuning, now)
+    }
+
     /// Whether requests wait for the worker's permit, and the links are to blame.
     pub fn is_congested(&self) -> bool {
         self.admission.is_limited_by_links() && self.admission.is_congested()

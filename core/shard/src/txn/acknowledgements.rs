@@ -179,7 +179,8 @@ impl Leader {
         let batch = |count| BatchId(self.outbox.inherited().0 + count);
         self.acknowledgements.voters.clear();
         self.acknowledgements.voters.extend(reach.map(|(has, sent)| (batch(has), batch(sent))));
-        let patience = self.tuning.resend + self.tuning.grace;
+        // The answer must arrive before the anchor, which allows all of the grace, asks again.
+        let patience = self.tuning.resend + self.tuning.grace / 2;
         self.acknowledgements.answer(now, patience, &mut self.outbox);
     }
 }
