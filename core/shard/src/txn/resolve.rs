@@ -116,8 +116,18 @@ impl Leader {
     #[cold]
     fn commit_by_plan(&mut self, mut intent: Box<Intent>, commit: Commit, clock: &mut Clock) {
         let (attempt, plan) = (intent.holder.owner.attempt, intent.make_plan(&mut self.cache));
-        plan.take_late_writes(commit.late.as_deref(), &mut self.cache);
-        commit.late.iter().for_each(|late| plan.note_replaced_values(late, &self.cache));
+        let late = commit.late.as_ref().and_then(|late| late.steps());
+        let has_writes = plan.take_late_writes(late, &mut self.cache);
+        late.into_iter().for_each(|late| plan.note_replaced_values(late, &self.cache));
+        let plan = intent.plan.as_deref().expect("it has just been given one");
+        let mut delegated = intent.requests.iter().filter(|it| it.is_delegated_overwrite());
+        if !has_writes || !delegated.all(|it| plan.replaced_value(it.lock.key).is_some()) {
+            // No anchor sends such a commit. It is ignored, so the intent will ask for its outcome.
+            coverage::reached("a commit lacks the late writes that its intent needs");
+            self.intents.open.insert(attempt, intent);
+            return;
+        }
+        let plan = intent.plan.as_deref_mut().expect("it has just been given one");
         let _activity = plan.enter(Action::Resolve, attempt, plan.id(&self.cache));
         let name = BlockedRequest::Intent(attempt);
         intent.wait = plan.load(name, Limits::Replay, &mut self.cache, &mut self.outbox).err();
@@ -151,11 +161,6 @@ impl Leader {
             self.intents.open.insert(attempt, intent);
             return;
         }
-        let mut delegated = intent.requests.iter().filter(|it| it.is_delegated_overwrite());
-        assert!(
-            delegated.all(|it| plan.replaced_value(it.lock.key).is_some()),
-            "the commit of a delegated write says what that replaces"
-        );
         let mut evaluation = plan.replay(&self.cache);
         let writes = plan.writes(&mut evaluation, &intent.requests, &mut self.cache);
         self.apply_commit(&intent, writes, commit, clock);

@@ -48,9 +48,9 @@ impl LateWrites {
         LateWrites(Blob::new(&[&*self.0, &*later.0].concat()))
     }
 
-    /// The steps, in the order in which the script made them.
-    pub fn steps(&self) -> StepsRef<'_> {
-        StepsRef::check(&self.0).expect("an anchor has encoded them")
+    /// The steps, in the order in which the script made them, unless they are malformed.
+    pub fn steps(&self) -> Option<StepsRef<'_>> {
+        StepsRef::check(&self.0).ok()
     }
 
     /// How many bytes they take.

@@ -143,8 +143,8 @@ impl Plan {
     }
 
     /// For an intent that has committed: takes what the anchor says that its delegated writes replace.
-    pub fn note_replaced_values(&mut self, late: &LateWrites, cache: &Cache) {
-        let replaced = late.steps().iter().filter_map(|step| {
+    pub fn note_replaced_values(&mut self, late: StepsRef, cache: &Cache) {
+        let replaced = late.iter().filter_map(|step| {
             let OpRef::Guard { test: TestRef::Equal(value), .. } = step.op() else { return None };
             let id = self.keys.iter().find(|&&id| *cache[id].name == *step.key())?;
             Some((*id, Blob::new(value)))
@@ -162,14 +162,14 @@ impl Plan {
     }
 
     /// For an intent that has committed: puts the script's writes in the place of the loans. Its keys stay
-    /// the same, and a second call changes nothing.
+    /// the same, and a second call changes nothing. Returns false if it has loans and is given no late writes.
     #[inline]
-    pub fn take_late_writes(&mut self, late: Option<&LateWrites>, cache: &mut Cache) {
+    pub fn take_late_writes(&mut self, late: Option<StepsRef>, cache: &mut Cache) -> bool {
         if !self.has_script_ops() || self.steps.iter().all(|step| step.loan().is_none()) {
-            return;
+            return true;
         }
+        let Some(late) = late else { return false };
         coverage::reached("a lender takes a script's late writes");
-        let late = late.expect("the commit of an attempt with loans has its late writes").steps();
         let mut steps = Vec::new();
         for step in &self.steps {
             if step.loan().is_none() {
@@ -182,5 +182,6 @@ impl Plan {
         }
         let id = self.receipt.map(|id| cache[id].name.clone());
         std::mem::replace(self, Plan::new(steps, id.as_ref(), cache)).finish(cache);
+        true
     }
 }
