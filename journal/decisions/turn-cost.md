@@ -39,7 +39,7 @@ The risk is that of new code for elections and commits. So the rules were kept a
 Sixteen of those failed at first, all for one reason: raft-rs keeps a `Progress` for the leader itself, and one check of membership had relied on it. Each rule now has a short test and a mutant, in `scripts/mutants.d/raft.toml`.
 
 `faults_cost_only_time` was also run on 700 seeds beyond its own 40, with each Raft. Three failed with each, and all six alike: a replica reboots during a joint change that makes it the only voter.
-It rightly waits for an operator, but the test's operator trusts only a replica whose change has ended. Seed 44 shows it. The searches among clones passed on three further seeds.
+It waits for an operator, which is an [open bug](../bugs/old-disks/sole-voter-in-change.md), and the test's operator trusts only a replica whose change has ended. Seed 44 shows it. The searches among clones passed on three further seeds.
 
 ## Records, frames and visits
 
@@ -107,8 +107,9 @@ Each cell again has Raft and the replica, and then frames and the turn. Each row
 The gauge's stand-ins also fell by 3,000 in `sparse`, since they move inputs and effects as a driver does. The fourth row includes a quicker check of steps, worth about 600, and two fewer messages in `small`, which were other work.
 The allocator gave pages back by the real clock, which moved the total of `sparse` by up to 3,800 from run to run, and was 1,100 of the first row's. The script now turns that off.
 
-The random faults of `faults_cost_only_time` now met the case of seed 44 at seed 17. Its operator now also trusts a replica that a joint change has made the only voter, once the group has been stuck for half of its 20 seconds.
-After that, 460 further seeds of the random faults passed, and so did 100,000 stories of each kind among clones.
+The random faults of `faults_cost_only_time` now met the case of seed 44 at seed 17. **It was a mistake to let the test's operator trust such a replica after 10 seconds,** since that hid an open bug at every seed.
+The operator is as strict as before again. Later changes had reshuffled the runs, so all 40 seeds pass with it. The bug is not fixed, and keeps its own expected failure.
+With the laxer operator, 460 further seeds of the random faults had passed, which shows only that they meet no other stall. Among clones, 100,000 stories of each kind passed.
 
 ## What did not help
 

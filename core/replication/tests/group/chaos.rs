@@ -7,7 +7,7 @@ use tallyport_model::{
     replication::{Body, Credibility, Health, Message, RecoveryState, TERMS_PER_GENERATION},
 };
 
-use crate::harness::{Harness, NODES, STEP_MS, replica};
+use crate::harness::{Harness, NODES, replica};
 
 fn for_each_seed(story: impl Fn(Harness)) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
@@ -58,12 +58,11 @@ fn heal(harness: &mut Harness, node: usize) {
     (node.paused, node.disk.log_stalled, node.disk.engine_stalled) = (false, false, false);
 }
 
-/// A group's only voter needs its operator's word after a reboot. No other replica is given it. One that
-/// a joint change has made so is a majority by itself too, but is trusted only if the group `is_stuck`.
-fn trust_if_sole_voter(harness: &mut Harness, node: usize, is_stuck: bool) {
+/// A group's only voter needs its operator's word after a reboot. No other replica is given it.
+fn trust_if_sole_voter(harness: &mut Harness, node: usize) {
     let Membership { voters, outgoing, .. } = harness.report(node).membership;
     let is_waiting = harness.group(node).participation() == Participation::Waiting;
-    if is_waiting && voters == [replica(node)] && (outgoing.is_empty() || is_stuck) {
+    if is_waiting && voters == [replica(node)] && outgoing.is_empty() {
         let term = (harness.report(node).term + 1).next_multiple_of(TERMS_PER_GENERATION);
         harness.group(node).force_sole_voter(term);
     }
@@ -91,10 +90,8 @@ fn faults_cost_only_time() {
         harness.mischief = 0;
         harness.cuts.clear();
         (0..NODES).for_each(|node| heal(&mut harness, node));
-        let mut waited = 0;
         harness.within(20_000, |harness| {
-            waited += STEP_MS;
-            (0..NODES).for_each(|node| trust_if_sole_voter(harness, node, waited > 10_000));
+            (0..NODES).for_each(|node| trust_if_sole_voter(harness, node));
             harness.is_settled()
         });
         harness.write(1);
