@@ -41,6 +41,20 @@ impl Tails {
     }
 }
 
+/// Gives an element in a list's tail the last position at which these entries have it in that list. Any other
+/// entry stays as it is, and so does an element that they lack.
+pub fn place_among<'a>(entry: Entry, expected: impl Iterator<Item = &'a Entry>) -> Entry {
+    let Content::Row { place, name, value: element } = &entry.content else { return entry };
+    let equal = expected.filter_map(|it| match &it.content {
+        Content::Field { field, value } if it.name == entry.name && value == element => {
+            Some((tallyport_model::integer(field)?, it))
+        }
+        _ => None,
+    });
+    let last = is_in_tail(*place, name).then(|| equal.max_by_key(|it| it.0)).flatten();
+    last.map(|it| it.1.clone()).unwrap_or(entry)
+}
+
 /// The name of the entry's row, if that is in a list's tail.
 pub fn name_in_tail(entry: &Entry) -> Option<&Blob> {
     let Content::Row { place, name, .. } = &entry.content else { return None };

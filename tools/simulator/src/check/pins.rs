@@ -115,11 +115,12 @@ impl Replay<'_> {
             .collect();
         let (mut page, mut current_key, mut tails) = (page, None, Tails::default());
         loop {
-            // A tail's positions follow from earlier rows, so it is judged when the first page is.
-            let is_judged =
-                |entry: &&Entry| from.is_empty() || lists::name_in_tail(entry).is_none();
-            for entry in page.entries.iter().filter(is_judged) {
-                let comparable = without_tree(entry).map(|it| tails.place(it));
+            for entry in &page.entries {
+                // A tail's positions follow from earlier rows, so only the first page can tell them.
+                let comparable = without_tree(entry).map(|it| match from.is_empty() {
+                    true => tails.place(it),
+                    false => lists::place_among(it, unseen.values()),
+                });
                 let expected = comparable.as_ref().and_then(|it| unseen.remove(&place(it)));
                 ensure!(
                     expected == comparable,
