@@ -116,5 +116,5 @@ The shard map now lists the nodes most of whose workers have been emptied for we
 
 1. **Measure a weak node that has clients,** and one with a slow disk, on quiet cores. The real waits of a calm cluster may call for another margin than 4 ms. The verdict of `scripts/growth crowd` holds only at a rate that makes workers queue.
 2. **Count refusals as crowding.** At 400,000 trades a second, one slow machine of 40 refused 48,000 requests a second and kept its 12 leaders. The likely reason is that refused work waits in no turn, so the worker's waits stay short.
-3. **Bound a turn by time.** With cores ten times slower than real ones and an eighth of one, a simulated relay's turns took 430 ms, and a call went unanswered for 3 s.
+3. **Bound a turn by time.** With cores ten times slower than real ones and an eighth of one, a simulated relay's turns took 430 ms, and a call went unanswered for 3 s. A turn's work for shards [has since been bounded](weak-fleets.md#on-400-machines), but this case has not been run again.
 4. **One detector.** Once links report their own waits, the detector's causes can become one wait that is compared by the same rule, with its handover kept for a node that has all but stopped.
