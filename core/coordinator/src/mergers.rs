@@ -46,6 +46,9 @@ impl Mergers {
 
     /// Keeps a merger, and drops others until all of them together hold at most `room` bytes.
     pub fn keep(&mut self, merger: Merger, room: usize, now: Instant) {
+        // Of two at one cursor, one could ask the shards each time and the other be given their answers.
+        // mutant: one_merger_at_a_cursor
+        self.all.retain(|(it, _)| !it.has_met(&merger));
         let room = room.saturating_sub(merger.memory());
         while self.all.len() >= MAX_MERGERS.get() || self.memory() > room {
             coverage::reached("feed: a merger gives way to another");

@@ -11,6 +11,7 @@
 | [feed-leader-memory](feed-leader-memory.md) | Nothing bounded the large records that a node loaded for its shards or queued for its peers, and both are now bounded for the whole node. |
 | [feed-long-line](feed-long-line.md) | A line that no reply could hold now shows each deleted hash as one change, as it always did a large one. |
 | [feed-long-values](feed-long-values.md) | A long line is now written only as fast as its client reads it, and each node makes room for one such line at a time. |
+| [feed-mergers-meet](feed-mergers-meet.md) | Two mergers at one cursor took each other's answers, so the feed could stay there for good, and a merger now replaces any other that is at its cursor. |
 | [feed-older-disks](feed-older-disks.md) | After every node went back to older disks, a consumer's cursor was still accepted, so cursors now carry a fingerprint of the leaders that sealed what they have seen. |
 | [feed-pieces-room](feed-pieces-room.md) | A page of a key's history that kept changing was kept in every version and could hold the room for pieces for ever, so only its latest version is now kept, and it gives way when it changes or is answered. |
 | [feed-slow-link](feed-slow-link.md) | A large record was dropped when it arrived, or was sent several times, and it is now sent once and kept, in pieces if it cannot come within a deadline. |

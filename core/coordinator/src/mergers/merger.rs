@@ -127,6 +127,10 @@ impl Merger {
         self.cursor == cursor && self.partition == partition
     }
 
+    pub fn has_met(&self, other: &Merger) -> bool {
+        self.is_at(other.cursor, other.partition)
+    }
+
     pub fn shards(&self) -> u16 {
         self.streams.len() as u16
     }

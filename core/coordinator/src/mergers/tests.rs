@@ -186,3 +186,16 @@ fn mergers_stay_within_their_room_and_go_when_their_consumers_do() {
     mergers.expire(mergers.deadline().unwrap());
     assert_eq!((mergers.memory(), mergers.deadline()), (0, None));
 }
+
+#[test]
+fn when_two_mergers_meet_the_one_that_has_asked_gets_the_answers() {
+    let (mut shards, mut mergers) = (Shards::new(5, 10), Mergers::default());
+    for _ in 0..2 {
+        mergers.keep(Merger::new(start(), WHOLE, 5), usize::MAX, Instant::default());
+    }
+    let mut asker = mergers.take(start(), WHOLE, 5);
+    assert!(shards.fill(&mut asker).is_ok() && asker.has_page());
+    mergers.keep(asker, usize::MAX, Instant::default());
+    assert!(mergers.find(start(), WHOLE, 5).is_some_and(|it| it.has_page()));
+    assert!(mergers.take(start(), WHOLE, 5).has_page());
+}
