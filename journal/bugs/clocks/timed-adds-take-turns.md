@@ -10,4 +10,4 @@ This bug is open: an add in a script that calls `TIME` in its session conflicts 
 
 **Why it is open.** There was no time for a fix. The leader would have to know which rows each step has changed, and it knows only what the whole transaction has.
 
-**The test.** `tools/defects/timed_adds_take_turns.py` showed it, and now holds, since its scripts declare their keys and so [run at the busy key's leader](../../decisions/lent-keys.md). The rule for sessions is as it was, and has no test.
+**The test.** `tools/defects/timed_adds_take_turns.py` showed it, and now holds, since its scripts declare their keys and so [run at the busy key's leader](../../decisions/lent-keys.md). The rule for sessions is as it was. `undeclared_timed_adds_take_turns.py` sends the same scripts with no key declared, and is expected to fail. It got about 2,000 replies in each way, against 63,000 for the bare add, and its control holds.
