@@ -28,7 +28,7 @@ def test_the_guide_shows_what_happens(own_cluster, tmp_path):
 
 def test_the_guide_has_the_scripts_that_the_workload_races():
     scripts = list((DOCS.parent / "tools/workload/src/economy/market").glob("*.lua"))
-    assert len(scripts) == 4
+    assert len(scripts) == 5
     for script in scripts:
         assert script.read_text() in GUIDE.replace("\n> ", "\n"), script.name
 
