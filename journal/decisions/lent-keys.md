@@ -60,7 +60,6 @@ In one run each, lending by itself took the hot wallet from 418 a second to 17,7
 
 - **The reservations and the sessions' checks of the time could not be deleted.** `RENAME` and its kin use the reservations, and blocks with `TIME` use the checks. So do scripts that declare no key, publish, list keys, chase keys, or have large keys on two shards, and requests with several scripts.
 - A script that chases keys needs its hot key held still while it finds the others. It would gain from blind adds that need no loan, but a lender could then fail after the commit.
-- `scripted_drop_livelocks` refuses to run where 30 buyers make over 2,000 purchases a second, which they now do.
 - Two hot keys of one script on different shards take turns, as they did.
 - A script that calls `TIME` on a busy key runs in its session if a clause's hot key is locked later.
 - One market is bound by its leader's thread. Running scripts takes 44% of that thread, of which the calls' own work is a third. Planning, locking and logging their steps take 17%, and no other part stands out.

@@ -11,6 +11,7 @@ Under a crowd, each turn of a hot key went to a script that had no time left to 
 **The fix.** A read leaves the queue while it still has time to commit, a slow queue refuses newcomers, and every ending gives up its places. In one run 30 buyers got 172 sales a second, and 3,972 got 150. The refusal of newcomers was [later removed](order-book-collapses.md).
 
 **The test.** `tools/defects/scripted_drop_livelocks.py`, which depends on the machine's speed, and `a_long_queue_refuses_only_those_that_run_short_of_time`, `no_lease_outlasts_its_commands_time` and `a_txn_that_fails_its_guard_gives_up_its_reservations`.
+Since [loans](../../decisions/lent-keys.md), the script's sale reserves nothing and is too fast for its crowd. So it first sells by the same script with undeclared keys, which stays in the queue, under the same limits.
 
 **Wrong guesses.** See [the decision](../../decisions/reservations-in-wound-wait.md).
 
