@@ -84,6 +84,7 @@
 | [nameless-newcomers-outvote](nameless-newcomers-outvote.md) | Two containers that joined a lone node each had a vote until they named their kernel. |
 | [finalize-doubts-right-clocks](finalize-doubts-right-clocks.md) | Every node now names its kernel from its start, so this bug is gone. |
 | [read-sees-expired-key](read-sees-expired-key.md) | While an intent held up a key's expiry, reads still found that key, and they now wait for the intent. |
+| [expiry-seen-early](expiry-seen-early.md) | This bug is open for counts, pins and reads of over 64 steps, and is fixed for other reads: a read found a key expired, but missed writes that were made while that key was there. |
 | [small-errors](small-errors.md) | This bug is open: an error that is within the allowance for reading another clock misdates commits, and shortens or lengthens lifetimes. |
 | [time-runs-back-across-shards](time-runs-back-across-shards.md) | A blind write of a field was not ordered by its time, and nothing ordered the times of two nodes' clocks. |
 | [timed-slot-never-commits](timed-slot-never-commits.md) | Each try expected its field to be new, found that it was not, and then took a new time and so another field. |

@@ -28,7 +28,7 @@ pub fn seen_by(
             false => cache.rewind_to(id, point).map(|then| then.meta),
         };
         seen.note_found(meta.and_then(|meta| meta.expires).map(i64::from));
-        seen.expired = seen.expired.max(census.expired_through(Some(id)));
+        seen.expired = seen.expired.max(census.expired_by(id, point.at));
     };
     for (step, id) in plan.steps_with_keys() {
         match step.op {

@@ -182,6 +182,14 @@ impl Census {
         self.forgotten_through.max(self.expiry(key).map(|it| it.time))
     }
 
+    /// A bound on the times with which this key had expired by a snapshot. A later expiry is no part of that,
+    /// and a read that took it in would miss the commits between the two.
+    pub fn expired_by(&self, key: KeyId, at: Timestamp) -> Option<UnixMillis> {
+        // mutant: later_expiry_tears_nothing
+        let seen = self.expiry(key).filter(|expiry| expiry.at <= at);
+        self.forgotten_through.max(seen.map(|expiry| expiry.time))
+    }
+
     /// The key's last expiry, if it is remembered.
     #[inline]
     pub fn expiry(&self, key: KeyId) -> Option<Expiry> {

@@ -59,10 +59,18 @@ fn hold_from_e(
     harness: &mut Harness,
     start: impl FnOnce(&mut Harness) -> Ticket,
 ) -> (Ticket, Vec<Letter>) {
+    hold_from('e', harness, start)
+}
+
+fn hold_from(
+    shard: char,
+    harness: &mut Harness,
+    start: impl FnOnce(&mut Harness) -> Ticket,
+) -> (Ticket, Vec<Letter>) {
     harness.delay(Read);
     let ticket = start(harness);
     let (held, rest): (Vec<_>, Vec<_>) =
-        harness.intercept(Read).into_iter().partition(|letter| letter.involves('e'));
+        harness.intercept(Read).into_iter().partition(|letter| letter.involves(shard));
     harness.deliver(&rest);
     (ticket, held)
 }
@@ -298,6 +306,56 @@ fn a_read_that_falls_between_two_expiries_sees_both() {
     assert_eq!(harness.run("GET e"), "nil");
     harness.deliver(&held);
     assert_eq!(harness.wait(ticket), "nil nil");
+}
+
+#[test]
+fn a_second_pass_does_not_see_an_expiry_that_follows_a_write_which_it_misses() {
+    let mut harness = with_twins();
+    let (ticket, first) = hold_from('f', &mut harness, |harness| harness.send("GET f, GET e"));
+    assert_eq!(harness.run("SET f 1"), "ok");
+    let (_, second) = hold_from_e(&mut harness, |harness| {
+        harness.deliver(&first);
+        ticket
+    });
+    assert_eq!(second.len(), 1, "the commit was above the first pass");
+    assert_eq!([harness.run("SET f 2"), harness.run("GET f, GET e")], ["ok", "2 1"]);
+    harness.pass(20);
+    assert_eq!(harness.run("GET e"), "nil");
+    harness.deliver(&second);
+    assert_eq!(harness.wait(ticket), "1 1");
+}
+
+/// What a read of `f`, `d` and so many times `e` gets, if it falls between the twins' expiries. Another read has
+/// meanwhile found `f` set and `d` still there.
+fn read_across_a_write_between_expiries(reads_of_e: usize) -> String {
+    let mut harness = with_twins();
+    let pending = harness.prepare("ADD a 1, IF d GE 1");
+    let (of_one, to_f) = hold_from('f', &mut harness, |harness| harness.send("GET f, GET d"));
+    let line = format!("GET f, GET d{}", ", GET e".repeat(reads_of_e));
+    let (of_both, to_e) = hold_from_e(&mut harness, |harness| harness.send(&line));
+    harness.pass(20);
+    assert_eq!(harness.run("GET e"), "nil");
+    harness.deliver(&to_e);
+    assert_eq!(harness.run("SET f 1"), "ok");
+    harness.deliver(&to_f);
+    assert_eq!([harness.wait(of_one), harness.decide(&pending)], ["1 1", "ok"]);
+    harness.wait(of_both)
+}
+
+#[test]
+fn a_read_that_falls_between_two_expiries_sees_the_writes_before_both() {
+    for reads_of_e in [1, 62] {
+        let expected = format!("1 nil{}", " nil".repeat(reads_of_e));
+        assert_eq!(read_across_a_write_between_expiries(reads_of_e), expected);
+    }
+}
+
+/// An expected failure: journal/bugs/clocks/expiry-seen-early.md says why.
+#[test]
+#[should_panic(expected = "the two reads have no serial order")]
+fn so_does_a_wide_read() {
+    let answer = read_across_a_write_between_expiries(63);
+    assert!(!answer.starts_with("nil nil"), "the two reads have no serial order");
 }
 
 #[test]
