@@ -304,3 +304,4 @@ That is the smallest grid of three dimensions, at a third of the price. Each mac
 
 1. Do the new rules for weak machines end the collapse?
 2. Questions 2 and 5 again, and what do a surge, the drop, and the loss of a machine or a zone cost?
+3. After the first run: does the bound on a worker's requests in flight end the collapse after a surge, and after the loss of a zone?
