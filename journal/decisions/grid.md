@@ -1,6 +1,6 @@
 # The grid
 
-`core/transport` carries every frame between nodes, in the server and in the simulator. It has not yet run on 400 machines.
+`core/transport` carries every frame between nodes, in the server and in the simulator. [On 400 machines](where-the-time-goes.md#four-hundred-machines-on-the-grid) it carried the peak with 4,800 packets a second from each.
 
 ## The problem
 
@@ -51,6 +51,9 @@ Those rows are from before the wiring. With the writes out of turn and the short
 
 **Instructions.** Callgrind counted `examples/peak.rs` among 54 nodes at 81,000 trades a second, which is 685,000 hops. Sending, receiving and polling took 1,720 instructions a hop, with the example's own queue of events and its allocations. Keeping a lane as packet bytes, and choosing relays from cached gauges, made that 1,370. The choice itself fell from 1,070 instructions to 500, and the write of small frames became one copy. The two were not measured apart.
 
+**Three changes after the profile of 400 machines.** A relay now copies a frame straight from its packet to its next link. In `examples/peak.rs`, among 135 nodes with about three frames in a packet, reading fell from 323 million instructions to 213.
+The counts of synced writes lie side by side, and are compared without branches. The standby pauses as the workers do, since on starved machines it took up to 0.4 of a core. Neither of those two was measured by itself.
+
 ## In the simulator
 
 Each node runs the real transport, over connections that stall and resume as TCP's do. In 40% of seeds the nodes are dealt into two cells, so that four or five of them relay, and a node that loses two links must make bridges.
@@ -79,6 +82,6 @@ The new timing also exposed a fault of replication. A transferee whose syncs too
 
 ## What comes next
 
-1. Run 400 machines, and settle the size at which the grid begins. The mesh is quicker wherever packets are free.
-2. A relay still copies each frame into a buffer of its own, only to read its route. It could read the route in the packet.
+1. Settle the size at which the grid begins. The mesh is quicker wherever packets are free, and at 135 machines clients that sent to every node already filled the network.
+2. Shorten a hop. Its heads are about 80 of its 220 bytes.
 3. `patience` remains for reports, leader pings and questions about the time. With few links and the grace, it may not be needed.

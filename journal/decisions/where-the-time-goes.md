@@ -298,6 +298,33 @@ These were written before any machine was borrowed. The grid has carried only a 
 4. What does the clock of synced writes cost there?
 5. Does the fleet come back by itself from a restart of every machine?
 
+### The answers
+
+**The grid carries the peak, and a few weak machines spoil it.** The build was `4281329f`, with switches for the pauses. Each client kept to the node on its own machine. Each column is one run, and is void by the generator's rule.
+
+| 600,000 offered | as built, 12 s | turns of 4 ms and syncs of 8, 8 s | `fabric`, not routed | `fabric`, routed |
+|---|--:|--:|--:|--:|
+| committed | 593,200 | 596,900 | 600,000 | 587,000 |
+| trade, median / p99 ms | 128 / 4,129 | 163 / 3,064 | 112 / 475 | 121 / lost |
+| read | 47 / 4,031 | 60 / 2,261 | 45 / 281 | 12 / 1,063 |
+| failed | 1.6% | 1.3% | none | 1.1% |
+| µs a trade | 652 | 536 | | |
+| cores: the node; everything else; idle; stolen | 0.9; 0.8; 1.5; 0.6 | 0.8; 0.7; 1.9; 0.5 | | |
+| the disk was busy for | 15% | 9% | | |
+| MB, and thousands of packets, sent | 38; 4.8 | 36; 3.5 | ; 6.4 | ; 12.8 |
+| the median trade's ms: preparing; deciding | 65; 55 | 83; 73 | | |
+| the median read through half of the nodes; nine in ten; the last | 40; 58; 1,754 | 53; 71; 1,060 | | |
+
+Loading 40 million players took 47 s for half of the generators, 52 s for nine in ten, and 66 s for the last. All 400 generators started together.
+
+- **The median machine waits for the network, and is within 1.15 of the limit.** At `b6749427` it sent 25,000 packets a second and committed 385,000.
+- **One machine made 0.55% of everybody's requests fail.** It had about the slowest processor, and lost 1.7 cores. For 13 seconds it took 20 to 60 turns a second, which went on stale resends and on pushes, and it kept its leaders. [Weak fleets](weak-fleets.md) has the remedies.
+- **The other failures were the clients of a few machines** that had lost up to three cores of four. Those led nothing, but their clients knew no other node.
+- The clock of synced writes took 3.4% of a node's time, so it stays. Relaying took about 6%, and the kernel's work for the workers 26%.
+- Longer pauses saved 18% and cost 35 ms, so they were not kept.
+
+**Six further minutes of runs were lost,** because the machines were returned before it was seen that their results were too large to fetch. Those were other pauses, routed clients, a kill, a surge, a restart and the check. So the 400 machines' answers are unchecked, and questions 2 and 5 went to a smaller cluster.
+
 ### The questions for 135 machines
 
 That is the smallest grid of three dimensions, at a third of the price. Each machine has the same load as one of the 400.
@@ -305,3 +332,44 @@ That is the smallest grid of three dimensions, at a third of the price. Each mac
 1. Do the new rules for weak machines end the collapse?
 2. Questions 2 and 5 again, and what do a surge, the drop, and the loss of a machine or a zone cost?
 3. After the first run: does the bound on a worker's requests in flight end the collapse after a surge, and after the loss of a zone?
+
+### The answers on 135 machines
+
+Clients kept to the leaders of six slots, unless a row says otherwise. Each row is one run. The first set ran `6b93b6cf`, and its runs are void by the generator's rule. The second ran `0f90d05a`, on much stronger machines: there `fabric` took 47 / 186 ms, against 73 / 303 on the first.
+
+| set | at 202,500 trades a second | trade | failed | µs a trade |
+|---|---|--:|--:|--:|
+| first | steady, 30 s | 115 / 428 | 0.058% | 524 |
+| first | routed to leaders | 219 / 4,325 | 3.3% | 507 |
+| first | on their own node | 69 / 179 | none | 454 |
+| first | with next to no gathering | 104 / 219 | none | 483 |
+| first | a node is killed, beside a drop | 114 / 373 | 0.027% | |
+| first | **three times the load for 10 s** | 4,129 / 5,014 | **75%** | |
+| first | the same with a retry budget, and a minute to recover | 4,047 / 4,981 | **73%** | 4,813 |
+| first | **a zone is killed** | 4,014 / 4,981 | **54%** | |
+| first | after a restart of all, which took up to 17 s | 118 / 406 | 0.005% | |
+| second | 70 s, with three times the load for 10 s | 84 / 326 | under 0.001% | 395 |
+| second | a zone is killed | 86 / 422 | 0.001% | 409 |
+| second | eight times the load for 10 s | 2,130 / 5,046 | 59%, and none from 7 s after it | |
+
+Both sets checked clean, in 33 and 12 s, with `--recorded-listings` and one ID in 20.
+
+- **On the first set, an overload never ended.** A node held 45,000 requests where it had held 500, and whatever it began died of old age. The coordinator's sweeps visit every waiting call, and took three fifths of the workers' time. Nodes called themselves slow all over the fleet, which made 3,900 elections in a minute.
+- Three changes followed: a bound on a worker's requests in flight, no verdicts while all are late, and a rest after a long sweep. The generator also now resends to its next home, and not to any node. **Their gains were not measured apart, nor on the same machines.** The second set simply carried the threefold surge, at 608,000 a second, so only the eightfold one shows a recovery.
+- **Routing to leaders loses,** since it doubles the packets. So the packages keep to the leaders of four random slots among more than 48 nodes. That needs no new message, and leaves a weak node when its leaders do. The generator spaces its slots evenly, which stands for thousands of clients. A few hundred would be less even. The threshold is the mesh's, and was not measured.
+
+### On one machine
+
+`trades` now takes 103,800 instructions and 2,180 instruction-cache misses on three nodes, 95,200 and 1,800 in a busy fleet, and 141,700 and 6,450 in a lightly loaded one.
+These are single pairs of `b6749427` and `d13f0206`, on a quiet 32-core AMD EPYC.
+
+| | `b6749427` | now | ratio | required |
+|---|--:|--:|--:|--:|
+| the ceiling on 3 × 4 cores | 57,300 | 151,800 | 2.65 | 2 |
+| µs on 12 nodes at 500 a second each | 1,712 | 565 | 0.33 | 0.4 |
+| trades a second when wallets do not fit | 8,400 | 18,900 | 2.26 | 2.5 |
+| a payment with two sorted sets, and with a list too, over one with two hashes | | 15,200 and 11,900 over 15,200 | 1.0; 0.78 | 0.5 |
+| one consumer's lines a second on 768 shards, over 12 | | 190,000 over 215,000 | 0.88 | 0.7 |
+| six parts over one, on 12 shards and on 768 | | 649,000; 292,000 | 3.0; 1.5 | 4 |
+
+**Fewer instructions have shown little in time.** On a disturbed machine, the quietest runs of `4281329f` and of a build with about a tenth fewer both gave 120,000 trades a second. One worker on a node costs 57 µs a trade where three cost 76, so what crosses between cores is the next thing to measure.

@@ -60,7 +60,7 @@ pub enum LinkNews {
     OneSided(NodeId, bool),
     /// Replaces the last. It is told ten times a second while round trips are late, and for a while after.
     Lateness(Lateness),
-    /// Part of a [bulk](tallyport_model::frame::Frame::is_bulk) frame has just been written.
+    /// Part of a [bulk](tallyport_model::frame::Label::is_bulk) frame has just been written.
     SentBulk,
 }
 
