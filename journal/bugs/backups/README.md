@@ -78,3 +78,5 @@
 | [standby-revives-default-password](standby-revives-default-password.md) | Remembering the operator's rules put their old password back when the first cluster let strangers in, and the user is now switched off instead. |
 | [standby-stays-open](standby-stays-open.md) | A standby passed over `default` whenever its rules had `nopass`, and it now follows that user unless that would open what its operator has shut. |
 | [until-takes-later-cutoff](until-takes-later-cutoff.md) | `restore --until` could not undo a mistaken `RETENTION`, and it now takes the cutoff of the backup's first checkpoint. |
+| [backup-covers-no-period](backup-covers-no-period.md) | `restore --until` named a backwards period for a backup with one checkpoint, and it now says that there is none. |
+| [key-file-encodings](key-file-encodings.md) | A key file in Latin-1 changed with its line ending, and one in unmarked UTF-16 was the wrong key without a cause. |

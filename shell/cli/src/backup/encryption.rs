@@ -50,6 +50,13 @@ pub struct KeyFile {
     key_file: Option<PathBuf>,
 }
 
+/// The secret in a key file.
+struct Passphrase {
+    secret: SecretString,
+    /// Why the file may be the wrong key although it looks like the right one.
+    caveat: Option<&'static str>,
+}
+
 /// What encrypts the files of one backup.
 #[derive(Clone)]
 pub struct Key(x25519::Identity, x25519::Recipient);
@@ -58,15 +65,16 @@ impl KeyFile {
     /// Gives a store the key of the backup that it holds.
     pub fn unlock(&self, store: Store) -> Result<Store> {
         let Some(path) = &self.key_file else { return Ok(store) };
-        let passphrase = read_passphrase(path)?;
+        let Passphrase { secret, caveat } = read_passphrase(path)?;
         let wrapped = store.read(KEY)?.with_context(|| {
             format!("{store} has no {KEY}, so it is no encrypted backup; leave out --key-file if it is a plain one")
         })?;
-        let key = Key::unwrap(&wrapped, passphrase).map_err(|error| match error {
+        let key = Key::unwrap(&wrapped, secret).map_err(|error| match error {
             DecryptError::DecryptionFailed | DecryptError::NoMatchingKeys => {
                 anyhow!(
-                    "--key-file {} is the wrong key for this backup, or its {KEY} is damaged",
-                    path.display()
+                    "--key-file {} is the wrong key for this backup, or its {KEY} is damaged{}",
+                    path.display(),
+                    caveat.map(|it| format!("; {it}")).unwrap_or_default()
                 )
             }
             _ => anyhow!("{store}/{KEY} is damaged or cut short"),
@@ -80,7 +88,7 @@ impl KeyFile {
         let passphrase = read_passphrase(path)?;
         if store.prepare()? && store.read(KEY)?.is_none() {
             let key = Key::new(x25519::Identity::generate());
-            match store.replace(KEY, None, random() as u32, &key.wrap(passphrase)?) {
+            match store.replace(KEY, None, random() as u32, &key.wrap(passphrase.secret)?) {
                 Ok(_) => return Ok(store.with_key(Some(key))),
                 Err(error) if error.is::<Superseded>() => {}
                 Err(error) => return Err(error),
@@ -146,19 +154,40 @@ pub fn is_encrypted(contents: &[u8]) -> bool {
     contents.starts_with(MAGIC)
 }
 
-fn read_passphrase(path: &Path) -> Result<SecretString> {
+fn read_passphrase(path: &Path) -> Result<Passphrase> {
     let read = || {
         let mut bytes = Vec::new();
         File::open(path)?.take(MAX_KEY_FILE_BYTES + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() as u64 <= MAX_KEY_FILE_BYTES, "it is over 64 KiB, so it is no key");
-        passphrase_in(&bytes)
+        Ok(Passphrase { secret: passphrase_in(&bytes)?.into(), caveat: caveat_of(&bytes) })
     };
-    Ok(read().with_context(|| format!("cannot use --key-file {}", path.display()))?.into())
+    read().with_context(|| format!("cannot use --key-file {}", path.display()))
+}
+
+fn caveat_of(bytes: &[u8]) -> Option<&'static str> {
+    match text_of(bytes) {
+        None => Some(
+            "the file is neither UTF-8 nor UTF-16 with a byte-order mark, so it was read as bytes; \
+             if it is text, save it in the encoding that it had when the backup was made",
+        ),
+        Some(text) => (!text.trim_start_matches('\u{feff}').is_ascii()).then_some(
+            "the file has characters outside ASCII; if it had another encoding, such as Latin-1, \
+             when the backup was made, save it in that again",
+        ),
+    }
 }
 
 /// The secret in a key file. It stays the same however an editor or a shell saves the file.
 fn passphrase_in(bytes: &[u8]) -> Result<String> {
-    let Some(text) = text_of(bytes) else { return Ok(BASE64_STANDARD.encode(bytes)) };
+    let Some(text) = text_of(bytes) else {
+        // These may be text in an unknown encoding. Random bytes lose next to nothing by the trimming.
+        let lines = bytes.trim_ascii().split(|&it| it == b'\n').map(<[u8]>::trim_ascii);
+        return Ok(BASE64_STANDARD.encode(Vec::from_iter(lines).join(&b'\n')));
+    };
+    ensure!(
+        !text.contains('\0'),
+        "its text has zero bytes, as UTF-16 without a byte-order mark has; save it as UTF-8"
+    );
     let lines = text.trim_start_matches('\u{feff}').trim().lines().map(str::trim);
     if let Some(identity) = lines.clone().find(|it| it.starts_with(AGE_SECRET)) {
         return Ok(identity.into());
@@ -190,7 +219,7 @@ mod tests {
 
     const SECRET: &str = "Zm9yIHRoZSB0ZXN0cyBvZiBlbmNyeXB0aW9uIG9ubHk=";
 
-    fn key_file(directory: &Path, contents: &str) -> KeyFile {
+    fn key_file(directory: &Path, contents: impl AsRef<[u8]>) -> KeyFile {
         fs::write(directory.join("secret"), contents).unwrap();
         KeyFile { key_file: Some(directory.join("secret")) }
     }
@@ -211,13 +240,42 @@ mod tests {
                 );
             }
         }
-        assert_ne!(passphrase_in(b"\x80\n").unwrap(), passphrase_in(b"\x80").unwrap());
         let key = Key::new(x25519::Identity::generate());
         let file = format!("# created: today\r\n# public key: {}\r\n{}\r\n", key.1, key.to_text());
         assert_eq!(passphrase_in(file.as_bytes()).unwrap(), key.to_text());
         assert!(complaint(passphrase_in(format!("{}\n", key.1).as_bytes())).contains("public key"));
         assert!(complaint(passphrase_in(b"\xef\xbb\xbf\r\n")).contains("empty"));
         assert!(complaint(read_passphrase(Path::new("/dev/zero"))).contains("64 KiB"));
+    }
+
+    #[test]
+    fn a_key_in_an_unknown_encoding_is_the_same_with_any_line_endings() {
+        let key = passphrase_in(b"p\xe4 b\nc\n").unwrap();
+        for same in [&b"p\xe4 b\r\nc\r\n"[..], b"p\xe4 b\nc", b" p\xe4 b \nc\n\n"] {
+            assert_eq!(passphrase_in(same).unwrap(), key);
+        }
+        for other in [&b"p\xe5 b\nc\n"[..], b"p\xe4b\nc\n", b"p\xe4 bc\n", b"p\xe4 b\nc\0"] {
+            assert_ne!(passphrase_in(other).unwrap(), key);
+        }
+    }
+
+    #[test]
+    fn a_key_in_another_encoding_is_refused_with_the_cause() {
+        let directory = tempfile::tempdir().unwrap();
+        let open = |name: &str, key: &[u8]| {
+            let store = Store::open(directory.path().join(name)).unwrap();
+            key_file(directory.path(), key).unlock_or_create(store)
+        };
+        let (utf8, latin1) = (format!("\u{e4}{SECRET}"), [b"\xe4", SECRET.as_bytes()].concat());
+        open("utf8", utf8.as_bytes()).unwrap();
+        open("latin1", &latin1).unwrap();
+        assert!(complaint(open("utf8", &latin1)).contains("read as bytes"));
+        assert!(complaint(open("latin1", utf8.as_bytes())).contains("outside ASCII"));
+        assert!(complaint(open("utf8", SECRET.as_bytes())).ends_with("is damaged"));
+        for bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+            let unmarked = Vec::from_iter(SECRET.encode_utf16().flat_map(bytes));
+            assert!(complaint(open("new", &unmarked)).contains("without a byte-order mark"));
+        }
     }
 
     #[test]

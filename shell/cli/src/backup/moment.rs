@@ -105,6 +105,12 @@ pub fn choose_with(
         Some(Until::Cursor(cursor)) => (None, Some(position_of(reader, cursor, floor, ceiling)?)),
         None => (None, None),
     };
+    // A backup's period is empty until a checkpoint has passed the latest time that its first may have.
+    ensure!(
+        time.is_none() || first.time <= latest.time,
+        "it covers no period, since its leaders could not tell the time of its snapshot exactly; \
+         leave out --until to restore that snapshot, or give a cursor"
+    );
     ensure!(
         time.is_none_or(|time| (first.time..=latest.time).contains(&time)),
         "it can be restored only to a time from {} to {}",

@@ -24,6 +24,15 @@ fn restored_from(segments: &[&[(u64, UnixMillis)]], until: UnixMillis) -> Result
 }
 
 fn moment_in(segments: &[&[(u64, UnixMillis)]], until: Until) -> Result<Moment> {
+    moment_between([0, 1000], segments, Some(until))
+}
+
+/// The same in a backup whose first and latest checkpoint have these times.
+fn moment_between(
+    [begins, ends]: [UnixMillis; 2],
+    segments: &[&[(u64, UnixMillis)]],
+    until: Option<Until>,
+) -> Result<Moment> {
     let directory = tempfile::tempdir()?;
     let store = Store::open(directory.path().into())?;
     let part = |&(at, time)| {
@@ -31,7 +40,7 @@ fn moment_in(segments: &[&[(u64, UnixMillis)]], until: Until) -> Result<Moment> 
         Transaction { position, time, receipt: None, keys: Vec::new() }
     };
     let last = segments.concat().iter().map(|&(at, _)| at).max().unwrap_or(0);
-    let checkpoints = [(0, 0), (last, 1000)].map(|(at, time)| Checkpoint {
+    let checkpoints = [(0, begins), (last, ends)].map(|(at, time)| Checkpoint {
         at: Timestamp(at),
         time,
         retention_cutoff: 0,
@@ -46,7 +55,19 @@ fn moment_in(segments: &[&[(u64, UnixMillis)]], until: Until) -> Result<Moment> 
         shelf.write(&manifest.changes.push(CHANGES, 0), &shelf.write_pack(shard as u64, loose)?)?;
     }
     store.write(MANIFEST, &encode(&manifest))?;
-    choose(&Reader::open(store, 1)?, Some(until))
+    choose(&Reader::open(store, 1)?, until)
+}
+
+#[test]
+fn a_backup_that_covers_no_period_says_so_and_is_restored_without_a_time() {
+    let moment = |until| moment_between([783, 612], &[&[(1, 700)]], until);
+    for time in [612, 700, 783] {
+        let refusal = moment(Some(Until::Time(time))).err().unwrap().to_string();
+        assert!(refusal.contains("covers no period"), "{refusal}");
+    }
+    for until in [None, Some(Until::Cursor(cursor(1)))] {
+        assert_eq!(moment(until).unwrap().last_change, Some(cursor(1).after));
+    }
 }
 
 #[test]
