@@ -36,7 +36,8 @@ To lock before running is wrong for some scripts, so a node learns from the runs
 
 - A lent key at first counted as contended once it was hot, which is 30 requests a second. Each caller's own hash reached that, so `timed_adds_take_turns` still ran in sessions, at 1,486 calls against 33,696. Now four requests must wait for the key at once.
 - Borrowing newly found keys looked harmless, since a script that fails goes back to its session. But buyers of the cheapest lot each borrowed a lot that was sold before they ran, and waited behind the sessions' reservations until their time was up. 1,000 buyers made 0.5 to 1.7 purchases a second, against 30 before, and one buyer alone made 159 against 345. Backing off did not help, because a request that times out never comes back. The commit "Offer loans ever more rarely while they come back, and test delegated strings further" has that design.
-  With the rule above `order_book_collapses` holds again. Its crowd made 33 and 35 purchases a second, against 51 and 55 for a build from before loans. That gap has not been traced.
+  With the rule above `order_book_collapses` holds again. Its crowd made 33 and 35 purchases a second, against 51 and 55 for a build from before loans. Loans do not seem to be the cause. On three busy cores, in turn, the crowd made 52 and 39 with them, and 41 and 25 in the same build with no offers.
+  The script has little margin on shared cores. In two more runs the crowd made 21.5 where it needed 17, and 4.8 where it needed 11, which failed. A compiler ran beside that one, and eight buyers made only 45 a second. It may be [the bug of first tries](../bugs/load/first-tries-swamp-order-book.md), but was not traced.
 
 ## Time
 

@@ -12,6 +12,7 @@ Under a crowd, each turn of a hot key went to a script that had no time left to 
 
 **The test.** `tools/defects/scripted_drop_livelocks.py`, which depends on the machine's speed, and `a_long_queue_refuses_only_those_that_run_short_of_time`, `no_lease_outlasts_its_commands_time` and `a_txn_that_fails_its_guard_gives_up_its_reservations`.
 Since [loans](../../decisions/lent-keys.md), the script's sale reserves nothing and is too fast for its crowd. So it first sells by the same script with undeclared keys, which stays in the queue, under the same limits.
+With the fix taken out of the queue, 2,564 buyers then got 4 sales a second, against 147 to 184 with it. The script still passed while only the rule that no lease outlasts its command was left in.
 
 **Wrong guesses.** See [the decision](../../decisions/reservations-in-wound-wait.md).
 
