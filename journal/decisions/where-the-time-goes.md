@@ -368,6 +368,7 @@ These are single pairs of `b6749427` and `d13f0206`, on a quiet 32-core AMD EPYC
 | the ceiling on 3 × 4 cores | 57,300 | 151,800 | 2.65 | 2 |
 | µs on 12 nodes at 500 a second each | 1,712 | 565 | 0.33 | 0.4 |
 | trades a second when wallets do not fit | 8,400 | 18,900 | 2.26 | 2.5 |
+| trades restored a second in 64 MiB, by `8a7b0eec` | 58,600 | 1,573,000 | 27 | 10 |
 | a payment with two sorted sets, and with a list too, over one with two hashes | | 15,200 and 11,900 over 15,200 | 1.0; 0.78 | 0.5 |
 | one consumer's lines a second on 768 shards, over 12 | | 190,000 over 215,000 | 0.88 | 0.7 |
 | six parts over one, on 12 shards and on 768 | | 649,000; 292,000 | 3.0; 1.5 | 4 |

@@ -44,6 +44,7 @@
 | [guard-judges-expired-key](guard-judges-expired-key.md) | While an intent held up a key's expiry, a guard on that key could abort a transaction for good, and the transaction is now refused or waits instead. |
 | [last-timestamp](last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
 | [lease-ends-before-its-time](lease-ends-before-its-time.md) | A leader gave a script a later `TIME`, but counted its lifetimes from when the request came. |
+| [lifetime-counts-from-before-its-command](lifetime-counts-from-before-its-command.md) | A worker read the time before a long visit to one connection, and used it for a command that came during that visit. |
 | [long-script-refuses-timed-block](long-script-refuses-timed-block.md) | One long script gets a block of 30 short ones that call `TIME` refused, and that is still open. |
 | [one-clock-two-nodes](one-clock-two-nodes.md) | Clocks were told apart by their nodes' addresses, so two nodes on one machine could be a majority, and each machine now has one vote. |
 | [one-zone-outvotes](one-zone-outvotes.md) | Containers that started while the other machines were down took their cluster for one on a laptop, and the shard map now tells them otherwise. |

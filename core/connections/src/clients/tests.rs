@@ -92,6 +92,19 @@ fn more_async_commands_than_run_at_once_are_each_answered_once_and_before_what_f
 }
 
 #[test]
+fn a_lifetime_counts_from_no_earlier_than_the_read_of_its_command() {
+    let mut node = Node::new(usize::MAX);
+    node.connect().peer.send("SET k v PX 400\r\n");
+    node.collect_events();
+    // Another client's command has taken 30 ms since the time was last read.
+    node.clients.time = Some(1_000_000);
+    let call = node.clients.next_call(&mut node.scratch, None, || Some(1_000_030), Instant(0));
+    let Some((_, Call::Request(Request::Write { steps, .. }))) = call else { panic!("{call:?}") };
+    let steps = format!("{:?}", Vec::from_iter(steps.iter().map(|step| step.to_step())));
+    assert!(steps.contains("Until(1000430)"), "{steps}");
+}
+
+#[test]
 fn async_replies_gather_for_a_moment_while_many_more_are_due() {
     let mut node = Node::new(usize::MAX);
     let client = node.connect();

@@ -1,6 +1,6 @@
 //! The first half of a worker's turn for its clients: reading them, and starting their calls.
 
-use std::{io::ErrorKind, net::SocketAddr, time::Duration};
+use std::{cell::RefCell, io::ErrorKind, net::SocketAddr, time::Duration};
 
 use tallyport_model::{
     Instant,
@@ -108,12 +108,16 @@ impl<S: Stream> Clients<S> {
                 left -= 1;
                 self.room_for_steps = worker.room_for_steps();
                 let is_shedding = worker.is_refusing_many(now);
+                let lent = RefCell::new(&mut *worker);
                 let mut refuses = |keys: &[&[u8]], is_read, is_resent| match is_resent {
-                    true => worker.refuses_resent(keys, is_read, now),
-                    false => worker.refuses(keys, is_read, !intake.is_behind(), now),
+                    true => lent.borrow_mut().refuses_resent(keys, is_read, now),
+                    false => lent.borrow_mut().refuses(keys, is_read, !intake.is_behind(), now),
                 };
+                let time = || host.latest_time(&lent.borrow(), host.now());
                 let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
-                let Some((ticket, call)) = self.next_call(scratch, shedder, now) else { continue };
+                let Some((ticket, call)) = self.next_call(scratch, shedder, time, now) else {
+                    continue;
+                };
                 let is_request = matches!(call, Call::Request(_));
                 given |= match is_request {
                     true => self.route(ticket, call, worker, host, now),
@@ -257,12 +261,13 @@ impl<S: Stream> Clients<S> {
     }
 
     /// Gives the next connection its turn, and returns its call if it makes one. The call must be
-    /// given one [`Clients::respond`].
+    /// given one [`Clients::respond`]. `time` reads the [latest time](Host::latest_time) afresh.
     #[inline(never)]
     pub(super) fn next_call(
         &mut self,
         scratch: &mut [u8],
         shedder: Option<&mut LoadShedder>,
+        time: impl FnOnce() -> Option<i64>,
         now: Instant,
     ) -> Option<(Ticket, Call)> {
         if let Some(request) = self.pending_unpins.pop() {
@@ -272,7 +277,13 @@ impl<S: Stream> Clients<S> {
         let key = visit.key;
         self.connections.get_mut(key)?.in_rotation = false;
         self.schedule_flush(key);
+        let was_read = self.connections[key].was_read;
         self.read(key, scratch, now)?;
+        // A lifetime must not count from before its command was sent, however long earlier visits took.
+        // mutant: time_follows_input
+        if !was_read && self.connections[key].was_read {
+            self.time = time();
+        }
         let room = self.room_for_blocks();
         let connection = &mut self.connections[key];
         connection.session.set_slots(&self.slots);

@@ -136,7 +136,7 @@ impl Node {
 
     pub fn next_call(&mut self, now: Instant) -> Option<(Ticket, Call)> {
         while self.clients.may_have_calls() {
-            if let Some(call) = self.clients.next_call(&mut self.scratch, None, now) {
+            if let Some(call) = self.clients.next_call(&mut self.scratch, None, || None, now) {
                 return Some(call);
             }
         }

@@ -19,7 +19,11 @@ fn turn(node: &mut Node, is_full: bool, now: Instant) -> usize {
     let mut calls = 0;
     while node.clients.may_have_calls() {
         let mut refuses = |_: &[&[u8]], _, is_resent| is_full || is_resent;
-        calls += node.clients.next_call(&mut node.scratch, Some(&mut refuses), now).iter().len();
+        calls += node
+            .clients
+            .next_call(&mut node.scratch, Some(&mut refuses), || None, now)
+            .iter()
+            .len();
     }
     node.clients.flush(now);
     calls
