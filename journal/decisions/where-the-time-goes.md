@@ -374,3 +374,21 @@ These are single pairs of `b6749427` and `d13f0206`, on a quiet 32-core AMD EPYC
 | six parts over one, on 12 shards and on 768 | | 649,000; 292,000 | 3.0; 1.5 | 4 |
 
 **Fewer instructions have shown little in time.** On a disturbed machine, the quietest runs of `4281329f` and of a build with about a tenth fewer both gave 120,000 trades a second. One worker on a node costs 57 µs a trade where three cost 76, so what crosses between cores is the next thing to measure.
+
+### Forty machines again
+
+The question is the earlier one: do 40 machines of 8 cores hold 400,000 trades a second for two minutes, with all 40 million players? **They do not, at least just after a load.** The build was `d4c53845`, with 20 generators and routed clients. Each column is one run, and is void by the generator's rule.
+
+| offered | 400,000 for 120 s | 600,000 for 25 s | `fabric`, with a log, at 600,000 |
+|---|--:|--:|--:|
+| committed | 390,700 | 443,900 | 599,000 |
+| trade, median / p99 ms | 117 / 4,489 | 807 / 4,948 | 24 / 309 |
+| failed | 3.6% | 30% | 0.02% |
+| µs a trade | 370 | 427 | |
+| cores: the node; everything else; idle; stolen | 3.8; 1.4; 2.0; 0.4 | | |
+| the median read through half of the nodes; nine in ten; the last | 43; 583; 1,359 | 239; 827; 1,120 | |
+
+- **The first run began while the load was still being compacted.** Failures fell from about 200,000 a second to under 1,000 in its last ten seconds. The median machine wrote 123 MB a second, and one disk was 88% busy.
+- Engines peaked at up to 15.2 GB, against a median of 9.9, and several disks filled for a while. That began 14 moves, and 39 more followed for balance. Leaders changed about 1,400 times in eight minutes. So a load should slow down while compaction is behind, which is the next thing to build.
+- The last machines led nothing. Two had lost about three cores, and the third had that busy disk. Why its reads took a second was not traced, and nor was the run at 600,000.
+- The load took 116 s for half of the generators, and 125 s for the last. A first check was stopped at 150 s, when the servers had been nearly idle for over a minute. A second took 139 s, and was clean.
