@@ -12,7 +12,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [cpu-per-trade](decisions/cpu-per-trade.md) | Where the CPU went, and each try at getting it back. |
 | [flat-steps](decisions/flat-steps.md) | Steps and outputs in one buffer, sessions that compile a whole read at once, and users' priorities and rates. |
 | [cache-misses](decisions/cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
-| [release-comparison](decisions/release-comparison.md) | This release against the last in two comparisons, with each required ratio beside what was reached. Most were missed, and the best rate with `ASYNC` is not known. |
+| [release-comparison](decisions/release-comparison.md) | 0.3.0 against the last release, the baseline, PostgreSQL and Redis, with every run and each required ratio beside what was reached. The comparisons of 0.2.0 follow. |
 | [cost-of-fixes](decisions/cost-of-fixes.md) | The fixes since 0.2.0 cost `peak` about 5% of its rate, and `market` nothing clear. |
 | [performance-runs](decisions/performance-runs.md) | Later runs on three nodes, and what the fixes for correctness cost. |
 | [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
@@ -36,12 +36,14 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [waiting-for-memory](decisions/waiting-for-memory.md) | What prefetching gained, why encoding envelopes between workers did not, and the profile that is left. |
 | [core-instructions](decisions/core-instructions.md) | Counting what the core executes for a trade, and prototypes of shared Raft messages, steps encoded once, arrays of resolutions and reused buffers. |
 | [frames](decisions/frames.md) | One frame for each pair of workers and turn, records that are read in place, and one turn for the server and the simulator. |
+| [time of a trade](decisions/time-of-a-trade.md) | The gap to the prototype in µs, line by line; an allocator that woke in vain; what prefetching and huge pages gained; and why twelve nodes' reads were late. |
 | [turn cost](decisions/turn-cost.md) | What an entry, a frame and a turn cost on three nodes and in a fleet, a Raft of our own in place of raft-rs, its short path, and why six nodes are not twice three. |
 | [light-load](decisions/light-load.md) | One thread for a lightly loaded node, the spacing of its turns and syncs, and sparing callers that await their answers. |
 | [direct-log](decisions/direct-log.md) | What a sync must cost, direct writes, and syncs that begin as a round ends. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [coordinator-data-path](decisions/coordinator-data-path.md) | Flat parts, IDs that are their own index, quiet calls, seats for simple reads, and one cache line for a route. |
 | [read-copies](decisions/read-copies.md) | A value's way out with fewer copies, batched reads of collections, and why other shapes of trade were slow. |
+| [stock-clients](decisions/stock-clients.md) | Why pipelines and other shapes of trade gained least: a third round, and nearly empty turns and syncs. |
 | [read-batches](decisions/read-batches.md) | A turn's simple reads share one message for each shard, and only one that meets trouble gets a task. |
 | [follower-acks](decisions/follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |
 | [free-pages](decisions/free-pages.md) | What breaks the budget in a long run of `peak`, and why a busy node keeps its free pages. |
@@ -59,6 +61,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [shared-connection-overload](decisions/shared-connection-overload.md) | How a session tells too many callers from a bulk load, and refuses only the first. |
 | [overload-detection](decisions/overload-detection.md) | Where the time of failing overload seeds went, a quicker test of overload, and a delay target that suits real machines. |
 | [weak fleets](decisions/weak-fleets.md) | Why refusals fed themselves among machines whose cores are stolen, and how one swamped node failed a fleet. |
+| [flat goodput](decisions/flat-goodput.md) | Why forty machines failed while the median one was idle, and what keeps goodput level in an overload. |
 | [one queue](decisions/one-queue.md) | One queue for each worker, why forty machines refused work while idle, low priority, and a share for resends. |
 | [pressure](decisions/pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
 | [congestion window](decisions/congestion-window.md) | One limiter that sees a full network, and why it is a window and not a rate. |
@@ -97,6 +100,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [lua-interpreter](decisions/lua-interpreter.md) | Luau with a meter, and the interpreter of our own that lost to it. |
 | [where-scripts-run](decisions/where-scripts-run.md) | At a leader or in the session, what is stored, and the fair queue. |
 | [lent-keys](decisions/lent-keys.md) | Running a script across shards at its hot key's leader, on keys that the other shards lend. |
+| [script-cost](decisions/script-cost.md) | What a purchase in one script costs, and a crowd that begins a new script together. |
 | [reservations-in-wound-wait](decisions/reservations-in-wound-wait.md) | One order of priority for scripts and transactions. |
 | [reading-ahead-in-scripts](decisions/reading-ahead-in-scripts.md) | Guessed replies, so that a long script's reads go together. |
 | [time-in-scripts](decisions/time-in-scripts.md) | Keeping `TIME` in the order of commits. |
@@ -123,6 +127,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [heads-and-fields](decisions/heads-and-fields.md) | Wallets and inventories that do not fit: fewer device reads, and a log that read before it wrote. |
 | [receipt-order](decisions/receipt-order.md) | Ordering receipts by the time in their IDs, so that they do not get dearer as they pile up. |
 | [leaves](decisions/leaves.md) | A small hash as one row of RocksDB, a large one in packed pieces on disk and in memory, and what a load still writes. |
+| [storage-figures](decisions/storage-figures.md) | Each of storage's required figures, as last measured, and what stands in its way. |
 | [one-cache](decisions/one-cache.md) | The heads of evicted keys stay in a compact table, RocksDB caches only indexes, and leaders get the memory. |
 | [load-writes](decisions/load-writes.md) | What each way of compacting writes in a load, the room that it takes, and descriptors for sealed files. |
 | [page-cache-reads](decisions/page-cache-reads.md) | A worker reads the tables that the kernel has cached, and hands over only what needs the device. |
@@ -178,6 +183,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [fleet](decisions/fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |
 | [where-the-time-goes](decisions/where-the-time-goes.md) | The main job on 40 and 400 machines, beside its limit: what the machines did, and which were last. |
 | [quick-loops](decisions/quick-loops.md) | Counting a trade's instructions, builds for timing, and mutants that move with their rules. |
+| [counting-the-house](decisions/counting-the-house.md) | Circles of imports, constants and mechanisms before and after the redesign, and what holds stored forms still. |
 | [fleet-runs](decisions/fleet-runs.md) | The peak on 60 machines, and the storm that 1,000 nodes had to be cured of. |
 | [background traffic](decisions/background-traffic.md) | Why 1,000 nodes stayed down when their load had gone, and the limits on what they now send. |
 | [fleet-generator](decisions/fleet-generator.md) | How generators start together, share a check and time the bare network. |

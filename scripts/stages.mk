@@ -2,12 +2,12 @@
 # and Cargo shares Make's jobs, so no more compilers run than there are cores.
 
 # The stages that start real processes wait until the machine is quiet.
-QUIET := format deny mutants book lint clippy doc pure doctests trade-cost
+QUIET := format deny mutants circles book lint clippy doc pure doctests trade-cost
 CLUSTERS := faults defects roomy clients
 .PHONY: test check $(QUIET) $(CLUSTERS) rocksdb nextest release programs next-release packages shell unit seeds
 
 test: $(QUIET) shell $(CLUSTERS)
-check: format mutants book lint clippy unit seeds
+check: format mutants circles book lint clippy unit seeds
 
 STAGE = +@scripts/stage $@
 WORKSPACE := --locked --workspace
@@ -36,6 +36,8 @@ deny:
 	$(STAGE) scripts/deny
 mutants:
 	$(STAGE) scripts/mutants --check
+circles:
+	$(STAGE) scripts/circles --check
 book:
 	$(STAGE) scripts/book
 lint: $(if $(filter test,$(MAKECMDGOALS)),packages)

@@ -93,3 +93,12 @@ The check does not reach these triggers, so a promise holds only when its script
 | later additions (P102 to P104) | `moved_pipeline`, the group `recipes`, `overload_never_ends`, `throttled_key`, `deep_pipelines` |
 
 The cause of P65's failure at `4cec7f14` is not known. The rule that a retry makes no key hot was suspected, so `promises -history -delay=1ms -faults=term` ran twice on that build and twice on the one before the rule, all at once on a saturated machine. It broke `hands-over` 2 and 15 times with the rule, and 19 and 14 times without. So the failure does not need the rule, though a quiet machine was not tried.
+
+## Release 0.3.0
+
+`make audit` ran once on `7a992524`, with 3.9 million requests and 286 faults, partly beside other work. **It failed: 92 promises were kept and 5 were broken,** none by a wrong answer or lost data. The rule on expiry held.
+
+All 172 violations, of P6, P7, P8, P59 and P101, were `UNAVAILABLE` on two shards in one fault. Both shards had replicas on the same three nodes, and each had begun to move one of them a second or two earlier. The auditor then killed two of the three, and the shards served again when those returned.
+The auditor counts majorities from the shard map. It probably counted the new replica while the old voters were still needed, in which case the refusals were right. The logs do not show the voters, so **that is an inference,** and the run was not repeated.
+
+The demo, the unpacked package and the eight reproductions of what slowed with size or time all worked on that build.

@@ -54,7 +54,7 @@ Nine servers rehearse the steps first.
 
 In the rehearsal, 225 nodes served 12,000 trades a second, over ten times their base load, so it was hardly an overload. One machine's reboot cost one second with a p99 of 464 ms. All shards served 3 s after a reboot of all, and the check was clean.
 
-The thousand nodes held 200 GB. [docs/scaling.md](../../docs/scaling.md#an-overload-and-reboots) has what clients saw, and `scripts/fleet-plans/recovery.plan` has the steps. A reboot there is SIGKILL and the loss of the run directory, so peers got resets and the page cache survived. The p99 was already 140 to 990 ms in the ten seconds before the overload, while the mesh was still being dialled.
+The thousand nodes held 200 GB. At `46479ff4`, `docs/scaling.md` has what clients saw, and `scripts/fleet-plans/recovery.plan` has the steps. [The grid](where-the-time-goes.md#a-thousand-nodes-on-40-machines) has since been run in the same way. A reboot there is SIGKILL and the loss of the run directory, so peers got resets and the page cache survived. The p99 was already 140 to 990 ms in the ten seconds before the overload, while the mesh was still being dialled.
 
 | a second, from one machine | before, at `4ea37df2` | now |
 |---|---|---|

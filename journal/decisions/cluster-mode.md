@@ -59,6 +59,8 @@ The doubling is for ioredis, which never asks the server where a command's keys 
 - Jedis, node-redis, redis-py's asyncio client, `redis-cli --cluster check` and `redis-benchmark --cluster` each worked when tried once by hand. They are not in the tests.
 - The first test of routing waited for ever for one node's trades. CRC-16 puts the tags `p0` to `p23` on no shard of that node's, with the default number of shards.
 
+**StackExchange.Redis has not been run.** The .NET SDK could be installed, but NuGet could not be reached, so `dotnet restore` failed. The rule that shows it only leaders is tested on the bytes of the replies alone.
+
 ## The generator
 
 Forty one-thread nodes shared eight cores, and a four-thread generator offered `peak` at 8,000 trades a second. The servers were short of CPU, so the latencies show the order and no more. Each row is one run, in ms, median / p99.

@@ -32,6 +32,27 @@ The build just before this change made 707 with two strings and 44,000 with one,
 **Tests.** Random seeds seldom apply such writes out of order: one of 200 did. So scenarios delay half of the Resolves of a crowd, and then check every read and the whole feed. Those caught seven of eight planted bugs. The eighth delegates a string that has a lifetime, and needed a test of the protocol.
 Two older tests of taking turns had used blind writes, and now read the string too.
 
+## Guards among the overwriters
+
+The rate collapsed if even 2% of these transactions had an `IF` on one of the strings. Guarding each key in turn showed the cause. A part that guards a key and overwrites it is a [claim](races-and-turns.md), which is locked first. If that key was the others' anchor, the two orders were opposite, and each guard made a deadlock that lasted until the delegation could be wounded.
+
+Two changes were made. A shard tells coordinators that a string is overwritten freely, and nobody then claims it. And a guard on such a string joins the delegation, and is judged by the anchor, which alone knows the value.
+
+Three nodes and 256 callers in Python shared three busy cores, and the callers limit every figure above 4,000. Each is one run of three seconds, in commits and refusals a second.
+
+| strings, and the share with a guard | before | no claim | and judged by the anchor |
+|---|--:|--:|--:|
+| two, none | 8,330 | 7,304 | 4,363 |
+| two, 2% on the participant's | 4,813 and 916 | 3,750 and 1,817 | 5,009 |
+| two, 2% on the anchor's | 121 and 140 | 8,788 | 4,282 |
+| four, 2% on any | 1 and 169 | 6,192 | 4,036 |
+| two, 20% on either | 77 and 731 | 2,126 and 5,195 | 4,600 |
+| two, all on either | 20 and 153 | 550 and 5,255 | 4,176 |
+
+In the simulator, a surge of 24 with two guards took 77 ms with the first change alone, against 40 with no guards.
+
+**Wrong guesses.** The first change was expected to be enough, but each guard still took a turn of two rounds, which filled the lock's line. Every write without a guard at first counted, so 800 `SET`s that reset a prize on one shard ended the race for it, and `the_losers_of_a_race_do_not_wait_their_turn_for_its_other_hot_keys` failed. Only transactions across shards can deadlock, so only those count now.
+
 ## What is left
 
-Fields of a hash, deletes, compare-and-set and strings with lifetimes still take turns. A field has no version of its own, and the others depend on the value that they find. The anchor could judge those too, on its copy of the string.
+Fields of a hash, deletes and strings with lifetimes still take turns. A field has no version of its own, and the others depend on the value that they find. So do strings that nearly all of their writers guard. That is a race, and the participant refuses its losers without logging anything.

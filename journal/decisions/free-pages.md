@@ -2,6 +2,7 @@
 
 **Conclusion.** Of the causes that lie within a node, the largest was workers' page faults. A busy node with room to spare [keeps its free pages](../../shell/server/src/resources/free_pages.rs), which took the time in slow turns with faults from 61 to 89 ms a second down to 2 to 12.
 **What that gains by itself in the p99 was not established,** because the machine was too disturbed. [The final comparison](release-comparison.md) measures the whole build.
+Keeping them also made workers [wake the allocator's thread in vain](time-of-a-trade.md#what-each-change-gained), so that thread is now stopped meanwhile.
 
 ## The problem
 

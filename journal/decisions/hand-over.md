@@ -81,6 +81,14 @@ A run at 21,000/s on a busy machine was void, its generator being late. It had a
 Most of the long turns that remain take 3 to 5 ms and several hundred page faults, at about 7 µs each on this machine. Growing tables are the likely cause.
 On separate machines, commits used to dip for three seconds as a node's leads returned. In a [later run](scaling-runs.md#one-machine-loses-power), on fifteen, they did not.
 
+## A weak leader could not hand over
+
+On 40 machines at 400,000 trades a second, 1.8% of requests failed for 85 seconds, and then none did. One machine had lost five of its eight cores. The planner took its leaders away within seconds, and it still kept three to five of them.
+Its log shows five attempts on one shard in 50 seconds. Each was given up after 300 ms, while its round trips took 200 ms at the least. The transferee is invited only once it has answered the last entry, so a leader that is busy and late could never finish.
+
+An attempt now also gets twice the time that its last entry takes to be answered by any follower, counting at most an election timeout. A healthy leader's attempts are as short as before. A late one can pause its shard for 1.7 s, and still serves for half of the time.
+The first try counted until that entry committed. It failed `in_a_bulk_load_a_leader_whose_log_lags_stays_while_its_followers_commit_for_it`, because a leader with a stalled log then waited long for a transferee whose log had stalled too.
+
 ## Not built
 
 - **Forwarding requests to the transferee** would save about a round trip more. Work that is parked in the old leader would still have to be sent again.

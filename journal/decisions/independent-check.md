@@ -453,3 +453,22 @@ The first checker also appended three phases. The second changed no workload, fa
 
 The release build, separate machines, power loss and failed syncs (the data was in memory), full or stalled disks, clock jumps, one-way, lossy or slow links, the eviction of slow nodes,
 `WATCH`, expiry, snapshots, `SCAN`, backups, `recover`, retention, changes of membership, bounds on memory, the 3 s bound under `ASYNC`, and any figure of speed.
+
+## Release 0.3.0, on separate machines
+
+A checker that had not read the source recorded 6.9 million requests to `7a992524`, with 1.2 million commits, in one run. There were 54 servers of 2 cores in three zones, so frames were relayed. **It found no lost data, wrong answer or crash.** It had first caught all 17 records that were doctored to test it.
+
+The faults were real power cuts of nodes, of zones and twice of every server; partitions of a node, of a zone and of random halves, some of them one-way; and pauses of a node and a zone.
+
+| promise | what the record showed |
+|---|---|
+| Commits last. | After the last power cut, every key matched a replay of all commits. |
+| Reads are whole and fresh. | Each of 1.5 million reads matched one permitted moment, and 400,000 failed guards were true. |
+| An ID has one outcome. | None changed, 11,052 that had been in doubt included. No ID that was only refused had an effect. |
+| Shards fail apart. | All 30,648 probes of shards without a majority went unserved. From 5 s into each fault, all 69,959 others were served. |
+| A dead coordinator's work is settled in 5 s. | No intent was older than 1.3 s after the power cut of a node or a zone. |
+| Collections, scripts and overwrites on hot keys, and lifetimes | Every committed reply matched the replay. |
+| The feed, in three parts | Its 1.3 million lines were whole and in order, with no gap or repeat. |
+| A continuous backup | Twelve exports matched, ten of them at cursors. |
+
+Seven percent of requests got `OVERLOADED`. The run left out writes without IDs, `MULTI`, `ASYNC`, pub/sub, restores, wrong clocks, old or full disks, splits, changes of members, TLS and the peak's load.

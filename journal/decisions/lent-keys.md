@@ -43,6 +43,13 @@ To lock before running is wrong for some scripts, so a node learns from the runs
 
 An anchor runs its script after every vote, so it tells the time while all of the transaction's keys are held. That orders the time on lent keys and on those of other clauses, and [fixed a wrong answer](../bugs/clocks/time-runs-back-in-txn-clause.md) and two collapses. Lending was not needed for that. It was enough to decide about the time after choosing the anchor.
 
+## Two promises that loans had narrowed
+
+**A call that only reads waited for a dead coordinator,** since its lenders lock before it runs. In `b6749427` it read a snapshot in its session. Now a lender, or an anchor whose run has written nothing, refuses it once the intent in its way is 100 ms old, and the session takes over. So the first such call waits for up to 120 ms, and later ones do not wait.
+The 20 ms after which a script on one shard is handed back were not used, because a busy lent key would then send writers to their sessions too. A script with an ID, and one on one shard with over about 60 reads, waited in `b6749427` as well.
+
+**`recover` listed a lent key without its write,** since the intent does not have it. A row's new value would not do, because an operator must undo an add. So each participant logs the late writes as a row that is created and deleted in one entry, which reaches no engine. The listing takes them from any participant's log, from the anchor's record, or from the commits in the recovery's plan. They are unknown only if no surviving shard or coordinator has heard of the commit, and then no surviving part has been applied.
+
 ## Measured
 
 Three nodes of one worker and their callers shared three cores of a busy machine, with six shards. Each build ran three times for four seconds, in turn. The new one had the `quick` profile.
@@ -53,14 +60,14 @@ Three nodes of one worker and their callers shared three cores of a busy machine
 | `market --one-script`, 200 markets | Redis: 11,431, 10,919, 13,216 | 8,271, 5,449, 5,915 |
 | the same on one market | Redis: 15,983, 15,512, 17,084 | 3,080, 5,139, 4,861 |
 
-Redis had `appendfsync always`, one copy and the same three cores. So the market misses its targets of 1 and 0.5 here, with 0.45 to 0.72 and 0.19 to 0.33. On those cores the market whose purchases have clauses made 7,395 where this one made 6,358, and [that one](market.md) made 1.8 and 0.46 of Redis's rate on twelve cores with a release build. This one has not been run there.
+Redis had `appendfsync always`, one copy and the same three cores. So the market misses its targets of 1 and 0.5 here, with 0.45 to 0.72 and 0.19 to 0.33. On those cores the market whose purchases have clauses made 7,395 where this one made 6,358, and [that one](market.md) made 1.8 and 0.46 of Redis's rate on twelve cores with a release build. [Later runs](script-cost.md) on quiet cores did better.
 
 In one run each, lending by itself took the hot wallet from 418 a second to 17,706, and with 16 callers from 717 to 4,790. Two cold wallets went from 13,116 to 16,526.
 
 ## What is left
 
-- **The reservations and the sessions' checks of the time could not be deleted.** `RENAME` and its kin use the reservations, and blocks with `TIME` use the checks. So do scripts that declare no key, publish, list keys, chase keys, or have large keys on two shards, and requests with several scripts.
+- **The reservations and the sessions' checks of the time [could not be deleted](reservations-in-wound-wait.md#whether-loans-could-replace-them).**
 - A script that chases keys needs its hot key held still while it finds the others. It would gain from blind adds that need no loan, but a lender could then fail after the commit.
 - Two hot keys of one script on different shards take turns, as they did.
 - A script that calls `TIME` on a busy key runs in its session if a clause's hot key is locked later.
-- One market is bound by its leader's thread. Running scripts takes 44% of that thread, of which the calls' own work is a third. Planning, locking and logging their steps take 17%, and no other part stands out.
+- One market is [bound by its leader's thread](script-cost.md#what-is-left).

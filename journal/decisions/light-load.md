@@ -1,6 +1,6 @@
 # A lightly loaded node
 
-**A node that needs less than a core takes all its workers' turns, and runs its links, on one thread.** In a cluster of more than three, rounds of turns are 130 µs apart for each peer, up to 1.4 ms, and syncs are three such intervals apart, or [four on one thread](direct-log.md).
+**A node that needs less than a core takes all its workers' turns, and runs its links, on one thread.** In a cluster of more than three, rounds of turns are [105 µs apart](time-of-a-trade.md#the-reads-of-twelve-nodes) for each peer, up to 1.4 ms, and syncs are three such intervals apart, or [four on one thread](direct-log.md).
 The pause is left out where it would slow down callers that await their answers. On 12 nodes a trade fell from 1,700 µs to about 770, which is 0.45 of its cost. **The least aim was 0.4, and these changes alone miss it.**
 What is left is mostly each turn's own work on cold caches, and the log's thread.
 

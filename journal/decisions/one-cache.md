@@ -40,6 +40,25 @@ These are the µs of processor time for a trade on all nodes, in the two parts o
 - Heads give way when a sweep can evict no key.
 - The leaders may grow to five eighths of `--memory`, where they had three. The resident size governs them as before, so they get only what the engine is not using.
 
+## One allocator
+
+RocksDB used the C library's allocator, which has one arena for each 256 MiB of `--memory`. So with 384 MiB a worker that read a table shared one lock with every flush and compaction, and those have a low priority. That allocator was 3.9% of the node's time on workers alone.
+[C++'s `new` and `delete`](../../shell/cli/src/allocator/cpp.rs) now go to jemalloc. `malloc` itself does not, since that [hung under libfaketime](larger-than-memory.md).
+
+Two clusters of three nodes ran side by side on quiet cores, with one core and one worker a node, 300,000 players and `--memory 384MiB`. This is one pair.
+
+| | trades a second | µs a trade | the leaders' caches, MiB |
+|---|--:|--:|--:|
+| the C library | 15,800 | 183 | 47 |
+| jemalloc | 16,400 | 175 | 72 |
+
+The caches grew because freed write buffers no longer stay in the heap. The gain in time is within the noise. Runs in turn with two workers a node gave 16,400 and 21,600 without it and 19,900 with it, so they could not tell the two apart.
+
+## A small hash is loaded whole
+
+To find one field, the engine reads the hash's whole leaf. A leader kept only that field, in a tree, and read the leaf again for the next. A request that runs at once now [keeps all of a hash](../../core/shard/src/eval/plan/load.rs) that fits in one buffer.
+In the same pair of clusters, that made 3.3 reads of tables for a trade in place of 3.75, and 18,400 trades a second against 17,400. Two pairs of single nodes on busier cores gave 0.96 and 1.08 times the rate.
+
 ## Wrong guesses
 
 - With no rows in it, RocksDB's cache was expected to stay small. It filled with the indexes and filters of tables that had been deleted, until `uncache_aggressiveness` was set.
@@ -51,6 +70,6 @@ On a file system that cannot read without waiting, such as tmpfs, every miss now
 
 ## What stands in the way
 
-- About three lookups of leaves remain for each trade. RocksDB's searches, with their copies and reads, are about a quarter of a worker. A trade's field is cached by itself, so the next field of that hash reads the leaf again.
+- About three lookups of leaves remain for each trade. RocksDB's searches, with their copies and reads, are about a quarter of a worker.
 - **With 5,000 items** a trade took 1,339 to 1,459 µs against 3,272, which is 2.2 to 2.4 times less, where 3 was required. Those 1,000 players fit in memory. Copying the whole inventory's reply is 27% of the node, in about ten copies between the shard and the socket. The first reads cold memory and is 8%, the reply's is 6.5%, and no other is over 2.5%.
 - **After a change of leader** that was planned, the new leader has the old one's keys, but not its table of heads. After a crash it has nothing, and refills from the kernel's cache at the cost of a miss for each key. A follower that kept heads would have to decode every entry, which [it now avoids](unsorted-checkpoints.md).

@@ -8,7 +8,7 @@ Every window also had a floor of 2 or 4 requests, so what could converge on one 
 
 ## The design
 
-[ARCHITECTURE.md](../../ARCHITECTURE.md#overload-and-hot-keys) describes it. The central choice is how a report becomes a limit.
+[ARCHITECTURE.md](../../ARCHITECTURE.md#admission) describes it. The central choice is how a report becomes a limit.
 
 | option | what became of it |
 |---|---|

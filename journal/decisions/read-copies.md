@@ -1,7 +1,7 @@
 # Fewer copies of a read, and trades of other shapes
 
 **Conclusion.** A leader writes values straight into its reply, and a coordinator lends a turn's answers to the sessions from one buffer. Reads of sets, sorted sets, lists and lifetimes now take the path of reads of strings and hashes.
-Sessions, coordinator and shards together spend 4,000 to 5,000 fewer instructions on a trade and its five reads. **The aim of 25,000 was missed.** Their profile is flat, and the copies cost less than was thought.
+Sessions, coordinator and shards together spend 4,000 to 5,000 fewer instructions on a trade and its five reads. **The aim of 25,000 was missed.** [A later pass](stock-clients.md) has newer figures for the other shapes. Their profile is flat, and the copies cost less than was thought.
 
 ## The problem
 

@@ -46,6 +46,22 @@ A market without hash tags had 24 buyers on three order books, beside 32 traders
 - Every read that ran short of time was refused at first. A test of splits showed that a lone one can still succeed.
 - A read that its coordinator sent again counted as new, so no queue ever seemed slow.
 
+## Whether loans could replace them
+
+Once scripts [borrowed keys](lent-keys.md), the reservations were meant to go. To see what still needs them, a build sent none. Eight callers sent each command while 16 others added to the key that it reads. Three nodes and the callers shared three busy cores, in one run of three seconds each.
+
+| a second, and the longest wait | with reservations | without |
+|---|--:|--:|
+| `COPY` of the busy key to another shard | 289, and 0.09 s | 66, and 0.87 s |
+| a script that declares no key | 249, and 0.07 s | 57, and 0.67 s |
+| a script that writes a key which the busy one names | 175, and 0.11 s | 3, and 7 were refused |
+| a script on the busy key and one of 100 KB | 644, and 0.09 s | 258, and 8 were refused |
+
+The lock table cannot carry the third. It locks a shard's keys in one Prepare, so each key that is found needs a new attempt, and the busy key is free in between. Loans work in that way, and buyers of the cheapest lot who used them made 0.5 to 1.7 purchases a second, against 30 with reservations.
+A lock that outlives its attempt would have to be logged, would take a round for each read, and would hold the busy key for a second if its session died. Unlogged, it is a reservation. So they stay.
+
+The first two could borrow if their keys were small, but large keys would still need the queue, so that would add a route and remove none. The same holds for the checks of `TIME` in sessions, which every script that cannot borrow needs. Only [a block's `TIME`](../bugs/clocks/timed-block-collapses.md) has moved to the anchor.
+
 ## What is left
 
 A writer is still let through after 500 ms, so [a slower command can starve](../bugs/load/slow-command-starves.md). A command reserves at most 32 places, and a shard keeps at most 128 queues.

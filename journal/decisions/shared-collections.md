@@ -37,6 +37,28 @@ The kind and the lifetime of a key are not rows, and cannot be undone in any ord
 - **Merging at every chance cost more than the append.** A look at a list's tail passes over the notes that the cache has packed and then deleted, and took 65,000 instructions a sale. Now one append in eight looks.
 - **A replay lacked rows that its trial had not loaded.** The trial ran as the last commit, found no tail and loaded none. The replay then added two notes of its own, and set out to merge them. The simulator found it in 2 of its first 150 seeds.
 
+## The order of real time
+
+Sharing at first narrowed a promise. A sale is acknowledged once its anchor has committed, and the set's shard hears later. If that anchor's clock was ahead, the next sale could take a lower timestamp, and a snapshot could have the second without the first. A lock on the whole set had ruled that out.
+
+| option | verdict |
+|---|---|
+| Acknowledge only once the set's shard has heard. | Not built. `OUTCOME`, a resend or a read of the anchor's keys would still tell of the commit sooner. |
+| Wait only if the anchor's timestamp is ahead of what the shard's clock must have reached. | Not built. It is a lease, and no answer depends on the rate of a clock. |
+| **A write waits for the intents that it finds, as a read of the whole key does.** | **Chosen.** It holds nothing meanwhile, all who came together go on together, and an undecided intent is passed after one lookup. |
+| Also anchor every sale on its first collection, so that nobody waits. | Tried, in one line. It gained nothing, and it moves the receipt off the anchor. |
+
+These are runs of `peak --indexed --trades-only --closed-loop --connections 256` for five seconds, on three nodes of two cores each, with the `quick` profile. The rest of the machine was very busy.
+
+| build | commits a second | µs of processor time for each |
+|---|--:|--:|
+| no waiting | 12,900 and 8,400 | 305 and 391 |
+| waiting | 14,800 and 12,100 | 269 and 331 |
+| waiting, with one anchor | 12,700 and 13,700 | 307 and 288 |
+
+So the cost is below the noise. A write that waits takes up to about one commit longer. An intent whose anchor has lost its majority stops all writes to its collection, as it did under the whole lock.
+A transaction that only reads some members holds up no write of the others, so those two are unrelated, as with the fields of a hash.
+
 ## What stands in the way
 
 `scripts/trade-cost sales` counts 423,500 instructions for a sale and its five reads, against 105,000 for a plain trade. It was 472,300 before lists merged less often. Some 55,000 are in `memcpy`, which Callgrind counts by the byte.
@@ -73,6 +95,7 @@ A stream is a tail that is never merged, so it needs less than a list does.
 ## How it was tested
 
 The simulator's clients make sales on two sorted sets, a set and a list, among pops, deletions, lifetimes, splits and faults. Its model checks every rank, size and order, in reads, pins, the feed and restores.
-Its rule that a transaction follows all that was acknowledged on its key now holds for each member, as it did for each field. Its check of strict serializability still takes any two writes of one collection to conflict.
+Its rule that a transaction follows all that was committed on its key holds for the whole collection, under any skew.
+The seeds seldom meet that case, and 200 of them passed without the wait. So it is the short test of the mutant `sharers_keep_real_order` that guards it. Its check of strict serializability still takes any two writes of one collection to conflict.
 Each rule has a mutant in [`members.toml`](../../scripts/mutants.d/members.toml), which [a short test](../../core/shard/tests/protocol/members.rs) catches. All 14 were caught in a build that switched them on at run time.
 With sales made the commonest request, 300 further seeds passed. `peak --indexed` also passed its check after one of three nodes had been paused and another killed.

@@ -2,7 +2,7 @@
 
 **Conclusion.** `TIME` in a script, or in a block that writes, is read from a wall clock after every earlier commit on its keys. If the agreed time shows that clock to be wrong, the agreed time is told instead.
 On fields and members that are written unseen, [their leader compares the times](#fields-and-members). The other options were argued, not built.
-An anchor tells the time while its attempt [holds every key](lent-keys.md#time), so most scripts across shards no longer need those checks.
+An anchor tells the time while its attempt [holds every key](lent-keys.md#time), so most scripts across shards no longer need those checks, and nor do [most blocks](../bugs/clocks/timed-block-collapses.md).
 
 ## The problem
 

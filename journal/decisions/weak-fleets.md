@@ -2,7 +2,7 @@
 
 **Conclusion.** Admission's windows were the smaller part of it. Too many nodes were called slow, and their leaders filled the rest. Resends were taken for a surge, which was refused at once and so came back sixteen times. Late work was done twice.
 Among a thousand coordinators no window can protect a worker, so a worker now protects itself. In a simulated fleet that used to stop answering within six seconds, 99.9% of requests are served within a second.
-On 135 real machines that left 0.06% of a steady load failing, but a surge still collapsed them. **The [bound](#a-surge-on-135-machines) that answers that had run only in the simulator when this was written.** [Load control](../../docs/internals/load-control.md) describes the result.
+On 135 real machines that left 0.06% of a steady load failing, but a surge still collapsed them. **The [bound](#a-surge-on-135-machines) that answers that had run only in the simulator when this was written.** [Load control](../../docs/internals/load-control.md) describes the result, and [flat goodput](flat-goodput.md) has the three loops that were found later.
 
 ## How we knew
 

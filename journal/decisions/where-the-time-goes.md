@@ -392,3 +392,125 @@ The question is the earlier one: do 40 machines of 8 cores hold 400,000 trades a
 - Engines peaked at up to 15.2 GB, against a median of 9.9, and several disks filled for a while. That began 14 moves, and 39 more followed for balance. Leaders changed about 1,400 times in eight minutes. So a load should slow down while compaction is behind, which is the next thing to build.
 - The last machines led nothing. Two had lost about three cores, and the third had that busy disk. Why its reads took a second was not traced, and nor was the run at 600,000.
 - The load took 116 s for half of the generators, and 125 s for the last. A first check was stopped at 150 s, when the servers had been nearly idle for over a minute. A second took 139 s, and was clean.
+
+## Release 0.3.0
+
+### The questions
+
+These were written before any machine was borrowed. One machine has one disk and no network, so it cannot answer them.
+
+1. Is a backup and a restore as fast for each node on 24 machines as on 3? How far behind do a continuous backup and the feed run at a fleet's rate?
+2. Do 1,000 nodes with 200 GB on 40 machines now recover by themselves from an overload and a reboot?
+3. Do 40 machines hold 400,000 trades a second just after a load, once a load yields to compaction?
+4. Do 400 machines hold 600,000 for two minutes, through a lost machine, a surge and a restart, and is every answer right?
+5. Does a cluster that relays keep its promises through real power cuts and partitions?
+
+### Backups on 3 machines and on 24
+
+The build was `d4c53845`, on machines of 8 cores. Each node led 1.5 GB. Nineteen Versity gateways on other machines held the bucket in memory, and a proxy on each node chose among them by an object's name. Each figure is one run, in MB a second for each node.
+
+| | 3 machines | 24 machines | required |
+|---|--:|--:|--:|
+| a backup with 4 jobs a node, twice | 63; 75 | 77; 53 | 100 |
+| a backup with 12 | 152 | 85 | 100 |
+| a restore, with the pass that checks it | 42 | 26 | 100 |
+
+- **A backup waits on round trips,** with most cores idle. So 12 jobs became the default. On 24 machines the last tenth of the shards took a third of the time.
+- A restore writes three replicas, so its nodes stored 126 and 77 MB a second. The larger one also replayed 5.2 million trades, and 95% of its bytes were done in three quarters of its 63 s.
+- At 26 MB a second, **4 TB would take 64 minutes on 40 machines** [E], where the aim was 30.
+- At 120,000 trades a second, with none failing, six parts of the feed stayed under 2 s behind. A continuous backup took 5 to 11 s for each checkpoint, and so was up to 20 s behind. It had caught up 5 s after the trades ended.
+- **The restored clusters' checks did not finish,** by a mistake in the steps: each machine stopped its node when its own share was checked. The shares that finished were clean, and the coins were not counted.
+
+### A thousand nodes on 40 machines
+
+The build was `d4c53845`, with 25 nodes on each machine, and clients that kept to six nodes. Hosts took up to 4.8 of the 8 cores. **The cluster now recovers by itself from a surge and a reboot.**
+
+| event, at 5,000 trades a second | what happened |
+|---|---|
+| 32,000 a second are offered for 15 s. | All were carried, with a p99 of 1.3 to 1.7 s. That run failed 0.07%, and was normal 2 s later. The mesh had committed 8,300 and never recovered. |
+| One machine is killed, and starts 15 s later. | Nothing failed. |
+| All are killed, and start 5 s later. | Commits resumed after 13 s, and failures ended after 34 s. |
+
+- **Forming the cluster took about two minutes.** Shards that served rose to 628 of 2,000, fell to none and then recovered. Nodes on weak machines got their first map a minute late, from seeds that did not answer. That was not traced further. Five of six loaders gave up meanwhile, and were run again.
+- Loading 200 GB then took 180 s for half of the generators and 277 s for the last.
+- The check found every coin and item. Four of its six shares of IDs and filler were clean, and the other two were stopped unfinished at 170 s.
+
+### Forty machines, with loads that yield
+
+The build was `927a44ac`, with 20 generators, routed clients and all 40 million players. Each column is one run, and is void by the generator's rule. **One machine that could not hand over its leaders failed the run.**
+
+| offered | 400,000 for 120 s | 600,000 for 25 s | `fabric`, with a log, at 600,000 |
+|---|--:|--:|--:|
+| committed | 394,100 | 566,900 | 600,000 |
+| trade, median / p99 ms | 122 / 4,047 | 217 / 4,719 | 21 / 54 |
+| failed | 1.4% | 4.8% | none |
+| µs a trade | 341 | 298 | |
+| cores: the node; everything else; idle; stolen | 3.4; 1.5; 2.0; 0.8 | 4.4; 1.2; 1.1; 0.5 | |
+| workers: running; waiting for a core | 2.7; 1.2 | 3.4; 1.3 | |
+| the disk was busy for; MB sent | 23%; 73 | 22%; 106 | |
+| the median read through half of the nodes; nine in ten; the last | 28; 92; 1,662 | 47; 284; 653 | |
+
+- At 400,000, 1.8% failed for 85 s, and almost none in the last 30. A machine that had lost 4.8 cores kept three to five leaders for just those seconds, because [its transfers never finished](hand-over.md#a-weak-leader-could-not-hand-over). That was mended afterwards.
+- At 600,000 three machines led nothing. Five others, which led 12 to 20 shards, had full workers and refused 40,000 to 200,000 requests a second. **So that rate needs less CPU for each trade,** and not only better placement. The last such run had failed 30%.
+- **The load filled no disk,** and engines stayed even. But ten of 20 loaders gave up at about 80 s, when one weak machine had refused a request for a minute, and they were run again. All had finished at 344 s, and leaders changed about 550 times. A loader now goes on while any of its requests is served.
+- The check was clean, in 138 s.
+
+### Four hundred machines: the last table
+
+**They carry the peak for two minutes, at the limit that their network sets.** The build was `7a992524` with the `timing` profile, on machines of 4 cores, with all 40 million players and default settings. It is one run, and is void by the generator's rule, since 2.6% of arrivals were late.
+Clients kept to four nodes, as the packages do, and `grid.plan` was changed from six to say so. `recovery.plan` likewise now has the clients with which the thousand nodes ran.
+
+| 600,000 offered | `b6749427`, on other machines | `7a992524`, 120 s | `fabric`'s `full-any-3d`, three runs on the same machines |
+|---|--:|--:|--:|
+| committed | 385,000 | 600,700 | 599,000; 597,000; 600,000 |
+| trade, median / p99 ms | 2,425 / 5,014 | 155 / 528 | 150 / 844; 155 / 1,087; 148 / 587 |
+| read | 2,474 / 5,014 | 64 / 344 | 59 / 515; 63 / 622; 59 / 367 |
+| failed | 45% | 0.020% | 0.12%; 0.26%; 0.01% |
+| cores: the node; everything else; idle; stolen | 1.3; 1.6; 0.7; 0.4 | 0.8; 1.2; 1.2; 0.6 | |
+| workers waiting for a core | 1.3 | 0.5 | |
+| thousands of packets, and MB, sent | 25; 20 | 8.7; 47 | |
+| the disk was busy for | | 15% | |
+| µs a trade | | 554 | |
+
+| ms inside a node | all | preparing | deciding | finding a leader | admission and locks |
+|---|--:|--:|--:|--:|--:|
+| the median trade | 148 | 76 | 64 | 7 | 0.2 |
+| the slowest fiftieth | 479 | 208 | 140 | 115 | 7 |
+
+| phase, in seconds | half of the machines | 90% | the last |
+|---|--:|--:|--:|
+| loading 40 million players | 44 | 53 | 69 |
+| checking every coin and item | 50 | 50 | 52 |
+
+- **The machines mostly wait for the network.** The median trade takes 1.03 times the limit's, and almost all of it is two rounds through relays. The limit's p99 is worse than ours, since it cannot spare a weak machine, and its runs last only a few seconds.
+- **The last machines were those whose hosts took most cores.** The median read took 51 ms through half of the nodes, 68 through nine in ten, and 280 through the last. The three slowest had lost 1.6 to 2.4 cores, and led nothing.
+
+| then, in turn | failed | what happened |
+|---|--:|---|
+| A node is killed, beside a numbered drop of 50,000 a second, for 30 s. | under 0.001% | Trades took 150 / 399 ms, and purchases 177 / 434. **The kill came 3 s before the measuring began,** by a mistake in timing, so the failover itself was not measured. |
+| Three times the load is offered for 10 s. | 41% of a run of 50 s | Commits reached 1,245,000 a second, and then stayed under 40,000 for eight seconds. They were at the full rate 8 s after the surge, and failures were under 0.1% after 19 s. |
+| A zone is killed as a run of 40 s begins. | 26% | Commits fell to 56,000, and passed 500,000 after 12 s. In the last seconds 4% were still failing. **That aim is missed.** |
+| All are killed and started again. | 0.11% of a run of 35 s | The run began 33 s after the restart, and had its full rate 2 s later. |
+
+The check came after all of that, with `--recorded-listings` and one ID in 20, and was clean. Of the drop's check, 399 shares of IDs were clean. The share that counts its stock was stopped unfinished at 30 s.
+
+## What stands in the way now
+
+- **On one machine,** a trade costs three times what the prototype's does, and [no one part of the gap is large](time-of-a-trade.md).
+- **On a fleet at 1,500 trades a second for each machine,** the latency is the network's. The node's 554 µs are seven times the cost at one machine's ceiling, probably because each turn finds its memory cold and pays for its own packets.
+- **A surge and a lost zone** find no room. After the zone, the median machine's workers ran 1.25 cores and waited for 1.16, refused 17,000 requests a second, and a trade spent 265 ms in admission. In the surge, retransmissions rose from 1 a second to 74, and goodput fell to nothing, where the simulator keeps it flat. So the simulator lacks something of a full tunnel. That state has not been profiled.
+- **On 40 machines,** 600,000 a second fills the workers of the nodes that lead most, at 298 µs a trade.
+
+## Each figure that was asked for
+
+Ratios are against `b6749427`. The links lead to the runs, and to what stands in the way of each miss.
+
+| area | met | missed, with what was required |
+|---|---|---|
+| [the data path](release-comparison.md) | The ceiling is 2.24 times, CPU 0.45, a light load 0.38, plain connections 0.55 and `drop` 1.72. A trade takes 104,800 instructions. | Shared connections 0.66, `SET` 0.65 and `MULTI` 0.68 (0.6). Two of four shapes 0.70 (0.65). Six small nodes 1.34 (1.7). Every aim but that for 3 × 4 cores, above all [40 µs](time-of-a-trade.md). |
+| [400 machines](#four-hundred-machines-the-last-table) | The peak, its latency, the drop beside a dead node, the return from a surge and a restart, and the thousand nodes. | The aim for a lost zone. `scripts/surges machines` [fails](flat-goodput.md) at 200 nodes. |
+| [weak machines](flat-goodput.md) | One weak node of nine takes the p99 from 21 to 27 ms. | Low priority 1.5 to 4.9 times (2). Overload seeds 81 of 100 (86). On [40 machines](#forty-machines-with-loads-that-yield), the load needed a second try, and 1.4% failed at 400,000 (0.1%). |
+| [storage](storage-figures.md) | The log and the engine take 0.48, in short runs. | Bytes written 0.63 (0.5). Cold data 1.9 (2.5). Five times memory 1.0 to 1.5 (3). Large inventories 2.0 (3). Rebuilds 290 MB/s (300). A load's writes 5.2 (3). Decay over 12 minutes was not established. |
+| [backups and the feed](#backups-on-3-machines-and-on-24) | A restore is 27 times as fast, the feed on 768 shards 0.88, and an export 200 MB/s. | Six parts 1.5 to 3.0 (4). On 24 machines a backup makes 85 MB/s and a restore 26 (100), and a continuous backup is up to 20 s behind (10). |
+| [real sales](script-cost.md) | Sorted sets 1.0, hot scripts and two hot keys about 50 times, and 200 markets 1.75 of Redis. | One market 0.44 (0.5). [Streams](shared-collections.md#streams-which-are-not-built) are not built, and the reservations remain. |
+| [the house](counting-the-house.md) | One circle of imports is left in the rebuilt crates. | There are more lines, constants and mechanisms than before. The manual has 73,000 words. |

@@ -52,7 +52,7 @@ Each request reports the soonest time of any key that it found, and the latest t
 | Read again at a later timestamp. | It suits an `MGET`, but a count spans every key. With thousands of keys expiring each second, each new pass is torn in a new place. |
 | Hide overdue keys without deleting them. | A transaction that held such a key could still save it, and the key would come back. |
 | Refuse to commit if any key that was seen has passed its time. | It needs no memory of expiries. But a batch of 1,000 rate limiters nearly always has one such key, and would starve. |
-| **Read the same timestamp again, together with the later deletions of every key that is as old.** | Chosen for reads and pins. The timestamp and the time are both fixed, so it ends. But it [misses the commits before those deletions](../bugs/clocks/expiry-seen-early.md), so a narrow read now starts again afterwards. |
+| **Read the same timestamp again, together with the later deletions of every key that is as old.** | Chosen for reads and pins. The timestamp and the time are both fixed, so it ends. But it [misses the commits before those deletions](../bugs/clocks/expiry-seen-early.md), so it starts again if anything has seen one of those keys since. |
 | **The anchor refuses a torn attempt.** | Chosen for transactions, which cannot read the past. Blind writes are left out, so a flush is never torn. |
 
 A new leader supposes that anything that is due may have expired, and so may anything up to the latest expiry that its predecessors logged. A transaction that sees thousands of keys, or counts them, can keep being torn while they expire in a dense stream, and is then answered `OVERLOADED`.

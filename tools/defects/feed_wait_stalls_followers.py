@@ -2,7 +2,7 @@
 keys that nobody writes. The fifth follows a wallet that changes ten times a second, and must hear of it within 3 seconds
 each time. In the control each follower has a client of its own.
 
-Item 3 of issue 51: the packages must not stall other callers. It is what remains of feed_wait_stalls_trades.
+The packages must not stall other callers. It is what remains of feed_wait_stalls_trades.
 
 Cause: all waits for the feed share one connection for each node (`#feedConnections` in clients/typescript/src/client.ts),
 on which the node runs them in turn. So each idle follower delays every page of every other by 2 seconds."""

@@ -7,7 +7,7 @@ trades there. The operator stops the writers and ends the import. It has seen tw
 "the cluster now has every key that Redis has" and exits with 0. Every trade since the failover is missing.
 
 docs/operate/import.md: "the import waits until every replica that it has seen acknowledges something new from its
-master", and "The import fails if such a replica has left". P181, N33, and item 2 of issue 49.
+master", and "The import fails if such a replica has left". P181 and N33.
 
 The cause: `Standing::replicas` (shell/cli/src/import/standing.rs) is a set of `ip:port`, and `await_replicas`
 (source.rs) asks only that some replica still has each address. The one that stays answers for the one that has left.

@@ -14,7 +14,7 @@ from staggered_volumes import Copied
 
 NODES = range(3)
 SHARD_0, SHARD_1, NO_SHARD = 0, 1, 0x7F
-FRAME_HEAD, RECORD_HEAD = 68, 11
+FRAME_HEAD, RECORD_HEAD = 70, 11  # HEAD_BYTES of frame.rs and of records.rs, in core/model/src/messages
 PUT_OWNERSHIP, PUT_HANDOVER, DROP_COPY = b"\0\2\0\x1e", b"\0\2\0\x1f", b"\3\1\0\3\1\1\3\1\2"
 
 

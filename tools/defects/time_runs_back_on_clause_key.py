@@ -2,7 +2,7 @@
 servers send it, and all clocks are the same. A later number must not have an earlier time, but about a quarter do.
 f4bd482c is as bad, so the fix of script_time_runs_back misses this. In the control the keys are on one shard.
 
-Issue 49, item 5: "`TIME` must not run backwards along the commits on a key."
+`TIME` must not run backwards along the commits on a key.
 
 Cause: ScriptTime::renew looks only at the keys of the script's own shard, while the part on the counter's shard may wait
 and be passed by later transactions. TimeOrder covers only scripts that run in their session."""

@@ -5,21 +5,21 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Threshold, Timestamp, history::Position};
+use tallyport_model::{coverage, history::Position};
 
 use crate::{
-    Done, Host, Job, Site,
-    changes::Extent,
+    Done, Host, Job,
+    catalog::Catalog,
     files::Shelf,
-    format::{BASES, Catalog, Manifest},
-    layers::{Folder, Layer, Stack},
+    fold::Fold,
+    format::{BASES, Manifest, ShardFiles},
+    layers::{Layer, Stack},
+    limits::{
+        bases::{SEGMENTS, SHARD_BYTES},
+        replay::AT_ONCE,
+    },
+    replay::Source,
 };
-
-/// A base is due once the changes since the last come to so much for each shard, or are in so many segments.
-const SHARD_BYTES: Threshold = Threshold::new(16 << 20, 1500);
-const SEGMENTS: u64 = 600;
-/// The memory in which one job sorts changes.
-const MEMORY: Threshold = Threshold::new(32 << 20, 2000);
 
 /// The contents of a base's own file.
 #[derive(Default, Serialize, Deserialize)]
@@ -46,27 +46,6 @@ impl Base {
 
 #[cfg(test)]
 tallyport_golden::stored_types!(Base);
-
-/// The job that adds one shard's changes to its layers.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Fold {
-    copied_at: Vec<Timestamp>,
-    stack: Stack,
-    pieces: Vec<Extent>,
-}
-
-impl Fold {
-    pub(crate) fn run(self, site: &impl Site, shelf: Shelf) -> Result<Done> {
-        let mut folder = Folder::new(site, shelf, self.stack, MEMORY.get());
-        folder.add(
-            (shelf, &self.pieces),
-            &self.copied_at,
-            Position::end_of(Timestamp(u64::MAX)),
-        )?;
-        folder.flush()?;
-        Ok(Done::Folded(folder.stack, folder.written))
-    }
-}
 
 impl Manifest {
     /// Whether enough changes have gathered since the last base.
@@ -108,4 +87,47 @@ pub(crate) async fn make(host: &impl Host, manifest: &Manifest) -> Result<(Base,
     };
     let (shards, written): (_, Vec<_>) = host.each(shards.len(), fold).await?.into_iter().unzip();
     Ok((Base { segments, last, shards, written: written.concat() }, bytes))
+}
+
+/// The source of each shard that is not left out, as of this position in the feed. No segment from `end` on
+/// may have a change up to there.
+pub async fn sources(
+    host: &impl Host,
+    catalog: &Catalog<'_>,
+    last: Position,
+    end: u64,
+) -> Result<Vec<Source>> {
+    let manifest = catalog.manifest;
+    let shelf = Shelf { files: host.files(), id: manifest.id };
+    let (mut stacks, mut based) = (vec![Stack::default(); manifest.shards.len()], 0);
+    'bases: for names in manifest.layout.bases.names(BASES).chunks(AT_ONCE) {
+        for (base, _) in host.each(names.len(), async |it| shelf.read::<Base>(&names[it])).await? {
+            // mutant: base_before_moment
+            if base.last > last || base.segments > manifest.changes.count() {
+                break 'bases;
+            }
+            coverage::reached("backup: a restore begins at a base");
+            based = base.segments;
+            for (stack, later) in stacks.iter_mut().zip(base.shards) {
+                stack.keys = later.keys;
+                stack.early_outcomes.extend(later.early_outcomes);
+                stack.outcomes.extend(later.outcomes);
+            }
+        }
+    }
+    let mut pieces = vec![Vec::new(); stacks.len()];
+    for first in (based..end).step_by(AT_ONCE) {
+        for piece in catalog.pieces(host, first..end.min(first + AT_ONCE as u64)).await? {
+            if piece.summary.span.is_some_and(|(first, _)| first <= last) {
+                pieces[manifest.copied_as(piece.shard.into())].push(piece.extent);
+            }
+        }
+    }
+    let shards = (0..).zip(&manifest.shards).zip(stacks.into_iter().zip(pieces));
+    let source = |((shard, files), (stack, pieces)): ((_, &Option<ShardFiles>), _)| {
+        let (pages, copied_at) =
+            files.as_ref().map(|it| (it.pages.clone(), it.copy.copied_at.clone()))?;
+        Some(Source { backup: manifest.id, shard, pages, copied_at, stack, pieces, last })
+    };
+    Ok(shards.filter_map(source).collect())
 }

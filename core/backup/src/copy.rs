@@ -11,10 +11,11 @@ use tallyport_model::{
 };
 
 use crate::{
-    Done, Site,
+    Site,
     changes::{Loose, Piece},
-    files::{FILE_BYTES, Shelf},
+    files::Shelf,
     format::{Pages, ShardFiles, shard_series},
+    limits::files::FILE_BYTES,
 };
 
 /// The job that copies a shard's next pages.
@@ -63,7 +64,7 @@ impl CopyPages {
     }
 
     /// It ends early, perhaps with no page, if the shard has no snapshot for it just now.
-    pub async fn run(mut self, site: &impl Site, shelf: Shelf<'_>) -> Result<Done> {
+    pub async fn run(mut self, site: &impl Site, shelf: Shelf<'_>) -> Result<PagesCopied> {
         let (shard, mut pages, mut seals) = (self.shard, Pages::new(), Vec::new());
         let (mut bytes, mut has_new_pin) = (0, false);
         while let Some(request) = self.request(shelf.id).filter(|_| bytes < FILE_BYTES.get()) {
@@ -86,12 +87,12 @@ impl CopyPages {
             let name = self.files.pages.push(&shard_series(shard), self.writer);
             self.files.pages.bytes += shelf.write(&name, &pages)?;
         }
-        Ok(Done::Pages(PagesCopied { files: self.files, writer: self.writer, seals }))
+        Ok(PagesCopied { files: self.files, writer: self.writer, seals })
     }
 }
 
 impl CopyChanges {
-    pub async fn run(mut self, site: &impl Site, shelf: Shelf<'_>) -> Result<Done> {
+    pub async fn run(mut self, site: &impl Site, shelf: Shelf<'_>) -> Result<ChangesCopied> {
         let (mut done, mut bytes) = (ChangesCopied::default(), 0);
         while let Some((shard, copy, after)) = self.shards.last_mut() {
             let shard = *shard;
@@ -122,7 +123,7 @@ impl CopyChanges {
         if bytes >= FILE_BYTES.get() || !self.hands_back {
             done.pieces = shelf.write_pack(site.random(), std::mem::take(&mut done.loose))?;
         }
-        Ok(Done::Changes(ChangesCopied { rest: self.shards, ..done }))
+        Ok(ChangesCopied { rest: self.shards, ..done })
     }
 }
 

@@ -7,11 +7,10 @@ use std::{fmt, ops::Range};
 
 use anyhow::{Context, Result};
 use serde::{Serialize, de::DeserializeOwned};
-use tallyport_model::{Threshold, codec};
+use tallyport_model::codec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A file is written once it has about this many bytes.
-pub const FILE_BYTES: Threshold = Threshold::new(4 << 20, 3000);
+pub use crate::limits::files::FILE_BYTES;
 
 /// Where files are kept. One name is never given two different contents. A read returns `None` if there is no such file.
 pub trait Files: fmt::Display + Sync {

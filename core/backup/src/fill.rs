@@ -7,24 +7,19 @@ use std::collections::{BTreeMap, btree_map};
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, SlotMap, Threshold, codec,
+    Blob, SlotMap, codec,
     control::{ControlRequest, ControlResponse, Entry, RestorePhase},
     step::UnixMillis,
 };
 
+pub use crate::limits::fill::FILL_BYTES;
 use crate::{
-    Done, Site,
+    Site,
+    limits::fill::{FILL_ENTRIES, HELD_BYTES, HELD_ENTRIES},
     replay::{Room, Source},
     stage::report_in,
 };
 
-/// The most entries in one request.
-const FILL_ENTRIES: Threshold = Threshold::new(8192, 50);
-/// The most bytes of entries in one request, unless it has only one.
-pub const FILL_BYTES: usize = 512 << 10;
-/// If the batches for all shards come to so many entries, or bytes, they are all sent.
-const HELD_ENTRIES: usize = 64 << 10;
-const HELD_BYTES: usize = 8 << 20;
 /// Format 4's releases sent a shard's entries in another order, and counted them under its plain number.
 const SORTED_ORDER: u16 = 1 << 15;
 
@@ -110,7 +105,7 @@ impl Fill {
         range.map_or(0, |range| self.slots.owner(range.first).0.into())
     }
 
-    pub(crate) async fn run(self, site: &impl Site) -> Result<Done> {
+    pub(crate) async fn run(self, site: &impl Site) -> Result<Filled> {
         let room = Room::new(site, self.memory);
         let mut entries = self.source.read(site, &room)?;
         let (mut filled, mut targets) = (Filled::default(), BTreeMap::<u16, Target>::new());
@@ -147,7 +142,7 @@ impl Fill {
         self.send_all(site, &mut targets).await?;
         let given = |it: &Target| Given { keys: it.keys, through: vec![(self.number(), it.given)] };
         filled.shards = targets.iter().map(|(&shard, it)| (shard, given(it))).collect();
-        Ok(Done::Filled(filled))
+        Ok(filled)
     }
 
     /// What the shards call the source.

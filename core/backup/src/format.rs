@@ -15,9 +15,8 @@
 //! backup can be stopped, or read, at any moment. Each run of the command has its own `WRITER` number,
 //! as has each further try of a job, and none overwrites the files of another.
 
-use std::{collections::BTreeMap, ops::Range, sync::Mutex};
+use std::ops::Range;
 
-use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     GroupId, SlotMap, Timestamp,
@@ -26,8 +25,6 @@ use tallyport_model::{
     history::{Fingerprints, Seals},
     step::UnixMillis,
 };
-
-use crate::{Host, changes::Piece, files::Shelf};
 
 /// The name of the series of segments.
 pub const CHANGES: &str = "changes";
@@ -268,44 +265,6 @@ impl Layout {
     /// That of a backup of format 4 or less, which has these segments.
     pub fn of_old(changes: &Series) -> Layout {
         Layout { old_segments: changes.count(), ..Layout::default() }
-    }
-}
-
-/// Reads the segments that a manifest names.
-pub struct Catalog<'a> {
-    /// That manifest.
-    pub manifest: &'a Manifest,
-    /// The pieces of the segments of older formats, which can be listed only by reading all of them.
-    old: Mutex<BTreeMap<u64, Vec<Piece>>>,
-}
-
-impl<'a> Catalog<'a> {
-    /// It reads each segment of an older format only once.
-    pub fn new(manifest: &'a Manifest) -> Catalog<'a> {
-        Catalog { manifest, old: Mutex::default() }
-    }
-
-    /// The pieces that one segment lists.
-    pub fn segment(&self, host: &impl Host, number: u64) -> Result<Vec<Piece>> {
-        let Manifest { id, changes, layout, .. } = self.manifest;
-        let (shelf, name) = (Shelf { files: host.files(), id: *id }, changes.name(CHANGES, number));
-        let old = || self.old.lock().expect("no holder panics");
-        if let Some(pieces) = old().get(&number) {
-            return Ok(pieces.clone());
-        }
-        let (pieces, size) = match number < layout.old_segments {
-            true => shelf
-                .index_old_segment(&name)
-                .inspect(|it| _ = old().insert(number, it.0.clone()))?,
-            false => shelf.read(&name)?,
-        };
-        host.note_progress(size).map(|()| pieces)
-    }
-
-    /// The pieces of these segments, in order.
-    pub async fn pieces(&self, host: &impl Host, numbers: Range<u64>) -> Result<Vec<Piece>> {
-        let read = async |it: usize| self.segment(host, numbers.start + it as u64);
-        Ok(host.each(numbers.clone().count(), read).await?.into_iter().flatten().collect())
     }
 }
 

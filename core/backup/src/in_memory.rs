@@ -17,12 +17,13 @@ use tallyport_model::{
 };
 
 use crate::{
-    Done, Host, Job, Site,
+    Done, Host, Job, Site, bases,
+    catalog::Catalog,
     changes::Loose,
     files::{Files, Shelf},
     finish_now,
-    format::{CHANGES, Catalog, Manifest, Pages, ShardFiles, shard_series},
-    replay::{self, Room},
+    format::{CHANGES, Manifest, Pages, ShardFiles, shard_series},
+    replay::Room,
 };
 
 /// Files in memory.
@@ -86,7 +87,7 @@ impl Offline {
         memory: usize,
     ) -> Result<Vec<Entry>> {
         let (catalog, room) = (Catalog::new(manifest), Room::new(self, memory));
-        let sources = finish_now(replay::sources(self, &catalog, last, manifest.changes.count()))?;
+        let sources = finish_now(bases::sources(self, &catalog, last, manifest.changes.count()))?;
         let mut entries = sources[0].read(self, &room)?;
         std::iter::from_fn(|| entries.take().transpose()).collect()
     }

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Site,
-    bases::Fold,
     changes::Extent,
     copy::{ChangesCopied, CopyChanges, CopyPages, PagesCopied},
     files::Shelf,
     fill::{Fill, Filled},
+    fold::Fold,
     layers::{Layer, Stack},
     stage::Stage,
 };
@@ -68,16 +68,18 @@ impl Job {
     pub async fn run(self, site: &impl Site) -> Result<Done> {
         let shelf = |id| Shelf { files: site.files(), id };
         match self {
-            Job::Pages(id, job) => job.run(site, shelf(id)).await,
-            Job::Changes(id, job) => job.run(site, shelf(id)).await,
-            Job::Fold(id, job) => job.run(site, shelf(id)),
+            Job::Pages(id, job) => job.run(site, shelf(id)).await.map(Done::Pages),
+            Job::Changes(id, job) => job.run(site, shelf(id)).await.map(Done::Changes),
+            Job::Fold(id, job) => {
+                job.run(site, shelf(id)).map(|(stack, written)| Done::Folded(stack, written))
+            }
             Job::Verify(id, Verify { files, pieces }) => {
                 files.iter().try_for_each(|it| site.note_progress(shelf(id).check(it)?.size()))?;
                 shelf(id).read_pieces(&pieces).try_for_each(|it| site.note_progress(it?.len()))?;
                 Ok(Done::Verified)
             }
-            Job::Fill(job) => job.run(site).await,
-            Job::Stage(job) => job.run(site).await,
+            Job::Fill(job) => job.run(site).await.map(Done::Filled),
+            Job::Stage(job) => job.run(site).await.map(Done::Staged),
         }
     }
 

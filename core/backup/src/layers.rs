@@ -8,23 +8,17 @@ use std::{marker::PhantomData, mem};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyport_model::{Threshold, Timestamp, codec, coverage, history::Position};
+use tallyport_model::{Timestamp, codec, coverage, history::Position};
 
 use crate::{
     Site,
     changes::Extent,
     files::{Checked, Shelf},
+    limits::layers::{FAN_IN, FILES_IN_MEMORY, MOST_FILE_BYTES},
     merge::{Merge, Rows},
     net::{Age, Row},
     sorter::{Sorter, visit_parts},
 };
-
-/// So many layers of one level are merged into one of the next. A row is thus written again only a few times,
-/// and a reader has few layers to merge.
-const FAN_IN: Threshold = Threshold::new(8, 2);
-/// A reader holds one file of each layer, so a file takes at most this fraction of the memory.
-const FILES_IN_MEMORY: usize = 32;
-const MOST_FILE_BYTES: usize = 1 << 20;
 
 /// Names the files of a layer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -8,37 +8,43 @@
 //!
 //! | module | subject |
 //! |---|---|
-//! | [`format`](mod@format), [`files`] | the manifest, and the checksums of every other file |
+//! | [`format`](mod@format), [`catalog`], [`files`] | the manifest, its segments, and the checksums of every other file |
 //! | [`changes`] | the shards' changes, and the segments that list them |
 //! | [`take`], `copy` | leases and checkpoints, and the jobs that copy pages and changes |
 //! | `net`, `sorter`, `merge` | what many changes come to, in the order of a shard's rows |
-//! | [`layers`], [`bases`] | the files that hold such net changes, so that a restore replays little |
+//! | [`layers`], [`bases`], `fold` | the files that hold such net changes, so that a restore replays little |
 //! | [`replay`], `roll_forward` | one shard's entries at one moment |
 //! | [`fill`], [`stage`], `patches` | the jobs that give those to a new cluster, and later changes to a standby |
 
 #![warn(missing_docs)]
 
 pub mod bases;
+pub mod catalog;
 pub mod changes;
 mod copy;
 pub mod files;
 pub mod fill;
+mod fold;
 pub mod format;
 mod host;
 pub mod in_memory;
 mod job;
 pub mod layers;
+mod limits;
 mod merge;
 mod net;
 mod patches;
 pub mod replay;
 mod roll_forward;
+mod site;
 mod sorter;
 pub mod stage;
 pub mod take;
 
+pub use site::{Site, finish_now};
+
 pub use self::{
-    host::{Host, Site, finish_now},
+    host::Host,
     job::{Done, Job, Verify},
 };
 

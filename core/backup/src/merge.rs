@@ -50,6 +50,7 @@ impl<'a> Merge<'a> {
     }
 
     pub fn take_key(&mut self) -> Result<Option<(Name, Head)>> {
+        assert!(self.open.is_empty(), "fields would be given to the next key");
         let Some(name) = self.next_key().cloned() else { return Ok(None) };
         let mut head = Head::default();
         for place in 0..self.streams.len() {

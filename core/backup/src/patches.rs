@@ -8,10 +8,10 @@ use tallyport_model::{
     coverage,
 };
 
-use crate::net::{Head, NetChange, ValueChange};
-
-/// A patch ends with the field that brings it to so many bytes of new values.
-const PATCH_BYTES: usize = 128 << 10;
+use crate::{
+    limits::patches::PATCH_BYTES,
+    net::{Head, NetChange, ValueChange},
+};
 
 fn delta_of(change: ValueChange) -> Result<Delta, Malformed> {
     if change.replaced_by.is_some() {

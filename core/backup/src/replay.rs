@@ -9,82 +9,34 @@ use tallyport_model::{
     Blob, Timestamp,
     codec::Malformed,
     control::{Content, Entry},
-    coverage,
     history::Position,
     request::Receipt,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Host, Site,
-    bases::Base,
+    Site,
     changes::Extent,
     files::{Files, Shelf},
-    format::{BASES, Catalog, Series, ShardFiles, shard_series},
+    format::{Series, shard_series},
     layers::{self, Folder, Layer, Stack},
     merge::{Merge, Rows},
     roll_forward::{PageStream, RollForward},
 };
 
-/// How many bases or segments are read at once.
-const AT_ONCE: usize = 64;
-
 /// Where one shard's entries at one moment are to be found.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Source {
     /// The backup's ID.
-    backup: u64,
+    pub(crate) backup: u64,
     /// A shard that has pages. It stands for those that have been split from it too.
     pub shard: u16,
-    pages: Series,
-    copied_at: Vec<Timestamp>,
-    stack: Stack,
+    pub(crate) pages: Series,
+    pub(crate) copied_at: Vec<Timestamp>,
+    pub(crate) stack: Stack,
     /// The changes after those layers, of which only those up to `last` count.
-    pieces: Vec<Extent>,
-    last: Position,
-}
-
-/// The source of each shard that is not left out, as of this position in the feed. No segment from `end` on
-/// may have a change up to there.
-pub async fn sources(
-    host: &impl Host,
-    catalog: &Catalog<'_>,
-    last: Position,
-    end: u64,
-) -> Result<Vec<Source>> {
-    let manifest = catalog.manifest;
-    let shelf = Shelf { files: host.files(), id: manifest.id };
-    let (mut stacks, mut based) = (vec![Stack::default(); manifest.shards.len()], 0);
-    'bases: for names in manifest.layout.bases.names(BASES).chunks(AT_ONCE) {
-        for (base, _) in host.each(names.len(), async |it| shelf.read::<Base>(&names[it])).await? {
-            // mutant: base_before_moment
-            if base.last > last || base.segments > manifest.changes.count() {
-                break 'bases;
-            }
-            coverage::reached("backup: a restore begins at a base");
-            based = base.segments;
-            for (stack, later) in stacks.iter_mut().zip(base.shards) {
-                stack.keys = later.keys;
-                stack.early_outcomes.extend(later.early_outcomes);
-                stack.outcomes.extend(later.outcomes);
-            }
-        }
-    }
-    let mut pieces = vec![Vec::new(); stacks.len()];
-    for first in (based..end).step_by(AT_ONCE) {
-        for piece in catalog.pieces(host, first..end.min(first + AT_ONCE as u64)).await? {
-            if piece.summary.span.is_some_and(|(first, _)| first <= last) {
-                pieces[manifest.copied_as(piece.shard.into())].push(piece.extent);
-            }
-        }
-    }
-    let shards = (0..).zip(&manifest.shards).zip(stacks.into_iter().zip(pieces));
-    let source = |((shard, files), (stack, pieces)): ((_, &Option<ShardFiles>), _)| {
-        let (pages, copied_at) =
-            files.as_ref().map(|it| (it.pages.clone(), it.copy.copied_at.clone()))?;
-        Some(Source { backup: manifest.id, shard, pages, copied_at, stack, pieces, last })
-    };
-    Ok(shards.filter_map(source).collect())
+    pub(crate) pieces: Vec<Extent>,
+    pub(crate) last: Position,
 }
 
 /// Scratch files, and the memory that reading one shard may take besides.

@@ -10,10 +10,10 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use crate::net::{Age, Name, NetChange, cursor_of};
-
-/// A record's place must fit in half a word, with room for the piece that fills a sorter.
-const MOST_BYTES: usize = 1 << 30;
+use crate::{
+    limits::sorter::MOST_BYTES,
+    net::{Age, Name, NetChange, cursor_of},
+};
 
 type Expiry = Option<(Option<UnixMillis>, Option<UnixMillis>)>;
 

@@ -1,34 +1,31 @@
 //! Staging a round of changes on a standby's shards. [`tallyport_model::backup::standby`] explains the protocol.
 
+mod dealing;
+
 use std::{mem, ops::Range};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    GroupId, Slot, SlotMap, SlotRange, Threshold,
+    Slot, SlotRange,
     backup::standby::{
         self, Chunk, Item, Mark, PROMOTION, RestoreReport, StandbyOrder, StandbyState,
     },
     codec::{self, Malformed},
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
-    history::Position,
 };
 
 use crate::{
-    Done, Host, Job, Site,
+    Site,
     changes::Extent,
     files::Shelf,
-    format::Catalog,
+    limits::stage::MEMORY,
     net::Age,
     sorter::{Sorter, visit_parts},
 };
 
 /// What a command says when a recovery has taken back something that a shard had acknowledged.
 pub const LOST_LOG: &str = "a shard has lost part of its log; run the command again";
-/// One job stages a shard's changes in so many segments.
-const SEGMENTS_AT_ONCE: Threshold = Threshold::new(64, 3);
-/// It sends the net changes whenever they take so much memory.
-const MEMORY: Threshold = Threshold::new(4 << 20, 5000);
 
 /// Another command has taken the standby over.
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -111,61 +108,9 @@ pub struct Stage {
     ends_round: bool,
 }
 
-impl Round {
-    /// Stages it on these shards of a standby that is divided so.
-    pub async fn stage(
-        &self,
-        host: &impl Host,
-        catalog: &Catalog<'_>,
-        (slots, shards): (&SlotMap, &[usize]),
-    ) -> Result<()> {
-        let (manifest, mut numbers) = (catalog.manifest, vec![0; shards.len()]);
-        let (source_slots, mut first) = (manifest.slots(), self.segments.start);
-        // A shard changes only slots that it had when the backup first knew of it.
-        let mut had = tallyport_model::HashMap::default();
-        let mut range_of = |shard: u16| {
-            let count = (manifest.shards.len() as u16).max(shard + 1);
-            *had.entry(shard).or_insert_with(|| source_slots.as_of(count).range(GroupId(shard)))
-        };
-        loop {
-            let end = self.segments.end.min(first + SEGMENTS_AT_ONCE.get() as u64);
-            let mut pieces = vec![Vec::new(); slots.shard_count().into()];
-            for piece in catalog.pieces(host, first..end).await? {
-                let mut rest = range_of(piece.shard)
-                    .filter(|_| piece.summary.passes(Position::end_of(self.from.at)));
-                while let Some(range) = rest {
-                    let owner = slots.owner(range.first);
-                    pieces[usize::from(owner.0)].push(piece.extent.clone());
-                    let next = slots.range(owner).and_then(SlotRange::end);
-                    rest = next
-                        .filter(|&it| range.contains(it))
-                        .map(|first| SlotRange { first, ..range });
-                }
-            }
-            let ends_round = end == self.segments.end;
-            let stage = async |place: usize| {
-                let (shard, number) = (shards[place], numbers[place]);
-                let own = slots.range(GroupId(shard as u16)).context("there is no such shard")?;
-                let (round, slots, pieces) =
-                    (self.clone(), (own.first, own.last), pieces[shard].clone());
-                let job = Stage { round, shard, slots, pieces, number, ends_round };
-                let done = match job.pieces.is_empty() {
-                    true => job.run(host).await?,
-                    false => host.run(shard, Job::Stage(job)).await?,
-                };
-                if let Done::Staged(number) = done { Ok(number) } else { Err(done.unexpected()) }
-            };
-            numbers = host.each(shards.len(), stage).await?;
-            if ends_round {
-                return Ok(());
-            }
-            first = end;
-        }
-    }
-}
-
 impl Stage {
-    pub(crate) async fn run(mut self, site: &impl Site) -> Result<Done> {
+    /// Returns the number of the next chunk.
+    pub(crate) async fn run(mut self, site: &impl Site) -> Result<u32> {
         let (Round { from, to, .. }, pieces) = (self.round.clone(), mem::take(&mut self.pieces));
         let own = SlotRange { first: self.slots.0, last: self.slots.1 };
         let (mut sorter, mut outcomes, mut outcome_bytes) = (Sorter::default(), Vec::new(), 0);
@@ -193,7 +138,7 @@ impl Stage {
             })?;
         }
         self.send(site, (sorter, outcomes), self.ends_round).await?;
-        Ok(Done::Staged(self.number))
+        Ok(self.number)
     }
 
     async fn send(

@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    GroupId, HashMap, Instant, Pressure, consistency::Consistency, cpu_cost::CpuCost, verify,
+    Debt, GroupId, HashMap, Instant, Pressure, consistency::Consistency, cpu_cost::CpuCost, verify,
 };
 
 use self::{
@@ -55,17 +55,12 @@ pub use self::{
 };
 use crate::{
     Tuning,
-    limits::{EXTRA_TIME_WHEN_LATE, LATE_REPLIES},
+    limits::{
+        EXTRA_TIME_WHEN_LATE, LATE_REPLIES,
+        admission::{LOW_PRIORITY_FACTOR, MAX_LATE_PRESSURE, NEAR_MICROS, PRESSURE_OF_DEBT},
+    },
 };
 
-/// A request of low priority takes every wait for this many times as long, so it has given way
-/// almost wholly before any other request must wait.
-const LOW_PRIORITY_FACTOR: f32 = 2.5;
-/// A shard's share is what it can be sent in a round trip of this many microseconds. One that is further
-/// away gets as many requests a second, and so more at once.
-const NEAR_MICROS: f32 = 30_000.0;
-/// This already gives the least share. A later reply comes from a stall, which is no reason to shrink faster.
-const MAX_LATE_PRESSURE: f32 = 2.0;
 const TIE_BREAKER_STEP: u32 = 0x85eb_ca6b;
 
 /// The gates that a request needs, or those whose permits it holds.
@@ -105,6 +100,8 @@ pub struct Admission {
     late_until: Instant,
     /// How many clients are connected to this worker.
     pub connections: usize,
+    /// The worst of any disk that its requests may reach.
+    pub debt: Debt,
     /// Changes with each request that waits, to choose evenly among gates that are equally full.
     tie_breaker: u32,
 }
@@ -125,6 +122,7 @@ impl Admission {
             late_replies: Default::default(),
             late_until: Instant(0),
             connections: 0,
+            debt: Debt::NONE,
             tie_breaker: 0,
         };
         admission.scale_initial_windows(1.0, 1.0, tuning);
@@ -318,6 +316,11 @@ impl Admission {
             // mutant: low_priority_yields_to_pressure
             Class::Low => (reported * LOW_PRIORITY_FACTOR).max(self.players.note_job()),
         };
+        // mutant: low_priority_yields_to_debt
+        if class == Class::Low && self.debt > Debt::NONE {
+            let [least, most] = PRESSURE_OF_DEBT;
+            pressure = pressure.max(least + (most - least) * self.debt.ratio());
+        }
         // Nobody reports a queue for a disk or in the network, and work whose reply is overdue is wasted.
         // mutant: long_round_trip_is_no_overload
         if !replies.was_locked && replies.micros >= overdue / 4 * 3 {
@@ -394,7 +397,7 @@ impl Admission {
         self.demand.advance(totals, self.is_overloaded(), now);
         let is_needed = self.is_congested() || !self.gates[GateId::Worker].window.has_room(1);
         let limit = self.worker_permit.advance(links, &self.demand, (running, is_needed), now);
-        let bound = self.span.advance(links.busy_share, self.demand.latest_rate(), now);
+        let bound = self.span.advance(links.busy_share, self.demand.rate_to_allow(), now);
         self.gates[GateId::Worker].window.set_limit(limit.min(bound));
     }
 

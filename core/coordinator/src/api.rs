@@ -122,6 +122,9 @@ pub struct Tuning {
     /// A transaction that names more keys than this is aborted, since its shards lock and change
     /// them all at once.
     pub max_write_keys: usize,
+    /// An anchor that holds the receipt saves a round of consensus. That is worth logging this many more
+    /// bytes of steps as an intent.
+    pub receipt_weight: usize,
 }
 
 impl Default for Tuning {
@@ -154,6 +157,7 @@ impl Default for Tuning {
             max_reply_bytes: 256 << 20,
             max_edited_bytes: 64 << 20,
             max_write_keys: 1 << 16,
+            receipt_weight: 2 << 10,
         }
     }
 }

@@ -8,8 +8,10 @@
 //! No timer can concern it then, so sweeps pass it over, and only its replies move it along.
 
 mod admit;
+mod arrival;
 mod call;
 mod copies;
+mod permits;
 mod races;
 mod reads;
 mod receive;

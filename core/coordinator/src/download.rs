@@ -11,29 +11,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    GroupId, Instant, Threshold, coverage,
+    GroupId, Instant, coverage,
     history::{HistoryRequest, Piece, PieceRequest, Position, QueryResult, ShardQuery},
 };
 
-pub type Queries = BTreeMap<GroupId, ShardQuery>;
+use crate::limits::download::{
+    CLAIM_TTL, FIRST_ROUND_BYTES, LEAST_BYTES, MAX_HALVINGS, MAX_ROUND_BYTES, MAX_WHOLE_HALVINGS,
+    ROUND_TIME, SLOW_TTL, WHOLE_BYTES,
+};
 
-/// Pages go in pieces for this long after one has missed its deadline.
-const SLOW_TTL: Duration = Duration::from_secs(30);
-/// A page that has got no further for this long gives way to another.
-const CLAIM_TTL: Duration = Duration::from_secs(5);
-/// All the shards together may send this much whole, which is twice an ordinary page of the feed.
-const WHOLE_BYTES: Threshold = Threshold::new(512 << 10, 1200);
-/// However many shards there are, each may send this much, whole or as a piece.
-const LEAST_BYTES: Threshold = Threshold::new(4 << 10, 300);
-/// How much one round of pieces asks for at first, and at most.
-const FIRST_ROUND_BYTES: Threshold = Threshold::new(64 << 10, 600);
-const MAX_ROUND_BYTES: usize = 64 << 20;
-/// A round is to spend about this long on its link. Its reply is awaited for twice as long, at least.
-const ROUND_TIME: Duration = Duration::from_millis(300);
-/// An ordinary page is halved at most so many times.
-const MAX_HALVINGS: u32 = 6;
-/// What may come whole is halved less often, so that small pages never compete for the one room.
-const MAX_WHOLE_HALVINGS: u32 = 3;
+pub type Queries = BTreeMap<GroupId, ShardQuery>;
 
 /// What a coordinator has of the page that it is fetching in pieces.
 #[derive(Default)]

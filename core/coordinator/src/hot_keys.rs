@@ -11,10 +11,7 @@ use tallyport_model::{
     step::{StepRef, StepsRef},
 };
 
-use crate::key_hints::SlotFilter;
-
-/// When this many are known, a report is ignored until others have expired.
-const MAX_KEYS: usize = 4096;
+use crate::{key_hints::SlotFilter, limits::hot_keys::MAX_KEYS};
 
 struct Report {
     /// The key's exclusive requests a second, and when that was said.
@@ -24,6 +21,7 @@ struct Report {
     renewed: Instant,
     /// Until when it is taken to have many users at once, and not only many in a second.
     crowded_until: Instant,
+    is_overwritten_freely: bool,
 }
 
 #[derive(Default)]
@@ -37,7 +35,13 @@ pub struct HotKeys {
 }
 
 impl HotKeys {
-    pub fn note(&mut self, key: Blob, rate: u32, now: Instant, ttl: Duration) {
+    pub fn note(
+        &mut self,
+        key: Blob,
+        (rate, is_overwritten_freely): (u32, bool),
+        now: Instant,
+        ttl: Duration,
+    ) {
         if now - self.pruned >= ttl {
             self.keys.retain(|_, report| now - report.renewed < ttl);
             self.slots.refill(self.keys.keys().map(|key| Slot::of(key)));
@@ -47,7 +51,10 @@ impl HotKeys {
             self.slots.insert(Slot::of(&key));
             let earlier = self.keys.get(&key).map_or(Instant(0), |it| it.crowded_until);
             let crowded_until = if rate == 0 { now + ttl } else { earlier };
-            self.keys.insert(key, Report { rate, at: now, renewed: now, crowded_until });
+            self.keys.insert(
+                key,
+                Report { rate, at: now, renewed: now, crowded_until, is_overwritten_freely },
+            );
         }
     }
 
@@ -58,6 +65,11 @@ impl HotKeys {
 
     pub fn is_crowded(&self, key: &[u8], now: Instant) -> bool {
         self.keys.get(key).is_some_and(|report| now < report.crowded_until)
+    }
+
+    /// Whether its shard has said that many overwrite it without a guard.
+    pub fn is_overwritten_freely(&self, key: &[u8]) -> bool {
+        self.keys.get(key).is_some_and(|report| report.is_overwritten_freely)
     }
 
     /// A transaction with these steps has to wait, so the hot keys that it overwrites stay hot.

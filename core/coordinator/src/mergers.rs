@@ -7,10 +7,8 @@ mod merger;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
 use tallyport_model::{
-    GroupId, Instant, Threshold,
+    GroupId, Instant,
     control::ControlResponse,
     coverage,
     history::{Cursor, Partition},
@@ -18,11 +16,7 @@ use tallyport_model::{
 };
 
 pub use self::merger::{Merger, Pace, first_share, prompt_round};
-
-/// Further consumers take turns with the merger that has come least far.
-const MAX_MERGERS: Threshold = Threshold::new(8, 2);
-/// A merger is dropped when its consumer has been away for this long.
-const TTL: Duration = Duration::from_secs(5);
+use crate::limits::mergers::{MAX_MERGERS, TTL};
 
 #[derive(Default)]
 pub struct Mergers {

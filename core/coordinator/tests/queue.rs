@@ -366,6 +366,23 @@ fn a_job_of_low_priority_gives_way_to_slight_pressure_and_gets_nobody_refused() 
     assert!((300..1500).contains(&served(&job)), "{} of {}", served(&job), job.len());
 }
 
+#[test]
+fn a_job_of_low_priority_gives_way_to_a_disks_debt_and_nobody_else_does() {
+    let mut rig = Rig::new(1, Manner(10, 0), Tuning::default());
+    let job = [0, 40, 100, 0].map(|debt| {
+        rig.coordinator.set_debt(tallyport_model::Debt(debt));
+        let from = rig.millis + 3000;
+        rig.run(6000, |rig| {
+            rig.read(0, false);
+            (0..usize::from(rig.waiting() < 2)).for_each(|_| rig.read(0, true));
+        });
+        assert!(rig.answers(from, |it| !it.is_low).iter().all(|&answer| answer == (true, 10)));
+        served(&rig.answers(from, |it| it.is_low))
+    });
+    assert!(job[0] > 2900 && job[3] > 2900, "{job:?}");
+    assert!((200..600).contains(&job[1]) && (3..20).contains(&job[2]), "{job:?}");
+}
+
 /// Its shard reports no pressure, and each of its requests in flight makes every reply 2 ms later.
 #[test]
 fn a_job_of_low_priority_gives_way_to_the_delay_that_it_causes_but_not_to_any_other() {

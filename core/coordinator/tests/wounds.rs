@@ -73,7 +73,13 @@ fn gives_way_told(
         hear(
             coordinator,
             shard,
-            ToCoordinator::Hot { key, heat: 100, rank: LockRank(1), is_settled: true },
+            ToCoordinator::Hot {
+                key,
+                heat: 100,
+                rank: LockRank(1),
+                is_settled: true,
+                is_overwritten_freely: false,
+            },
             clock,
         );
     }
@@ -151,6 +157,7 @@ fn a_hot_key_is_not_forgotten_while_attempts_queue_for_the_one_before_it() {
         heat: 100,
         rank: LockRank(1),
         is_settled: true,
+        is_overwritten_freely: false,
     };
     let op = Op::Set { field: None, value: "mine".into() };
     let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };
@@ -188,6 +195,7 @@ fn an_attempt_that_learns_that_it_waits_out_of_order_gives_way_unwounded() {
         heat: 100,
         rank: LockRank(1),
         is_settled: true,
+        is_overwritten_freely: false,
     };
     hear(coordinator, 0, hot(KEYS[0]), clock);
     let op = Op::Set { field: None, value: "mine".into() };

@@ -5,16 +5,13 @@ use std::{
     time::Duration,
 };
 
-use mlua::{
-    Function, Lua, LuaOptions, MultiValue, Result, StdLib, Table, Value, VmState, chunk::ChunkMode,
-};
+use mlua::{Function, Lua, LuaOptions, Result, StdLib, Table, Value, chunk::ChunkMode};
 use tallyport_model::{Blob, HashMap, HashSet};
 
 use crate::{
-    Commands, Failure, Halt, Input, MAX_MEMORY_BYTES, compiler, error_text,
-    library::{self, redis::Caller},
-    meter, overrun, reply,
-    stepping::{self, Profile, Stepper},
+    Commands, Failure, Halt, Input, MAX_MEMORY_BYTES, bridge, compiler, error_text, library, meter,
+    overrun, reply,
+    stepping::{Profile, Stepper},
 };
 
 /// Beyond this weight, the compiled scripts that a turn has not used make room for the one that it compiles.
@@ -113,7 +110,7 @@ pub fn run(
         let (script, profile) = script.ok_or(Failure::Halt(Halt::Time))?;
         let (lua, memory) = (&interpreter.lua, interpreter.lua.used_memory());
         let (given, began) = (*work, meter::cpu_time());
-        meter::start(given, memory);
+        meter::start(given);
         interpreter.stepper.start(profile);
         library::random::seed(input.seed);
         library::chance::start();
@@ -144,7 +141,6 @@ impl Interpreter {
         lua.gc_stop();
         let prelude = lua.load(include_str!("prelude.lua")).set_name("=library");
         let (globals, start) = prelude.call(library::natives(&lua)?)?;
-        lua.set_interrupt(|lua| meter::interrupt(lua).map(|()| VmState::Continue));
         let (compiled, live_bytes) = (HashMap::default(), lua.used_memory());
         let stepper = Stepper::new(&lua)?;
         Ok(Interpreter { lua, stepper, globals, start, compiled, compiled_weight: 0, live_bytes })
@@ -197,23 +193,8 @@ impl Interpreter {
         input: &Input,
         commands: &mut dyn Commands,
     ) -> Result<std::result::Result<Vec<u8>, Failure>> {
-        let lua = &self.lua;
-        let list = |words: &[Blob]| {
-            meter::charge(8 * words.len())?;
-            words.iter().for_each(|word| stepping::note_string(word.len()));
-            lua.create_sequence_from(words.iter().map(|word| mlua::LuaString::wrap(&**word)))
-        };
-        let (keys, arguments) = (list(input.keys)?, list(input.arguments)?);
-        self.globals.set_readonly(false);
-        let given = self.globals.raw_set("KEYS", keys).and(self.globals.raw_set("ARGV", arguments));
-        self.globals.set_readonly(true);
-        given?;
-        let mut caller = Caller::new(commands);
-        let (value, is_resp3, line): (Value, bool, Option<usize>) = lua.scope(|scope| {
-            let call =
-                scope.create_function_mut(|lua, words: MultiValue| caller.call(lua, words))?;
-            self.start.call((script, call))
-        })?;
+        let (value, is_resp3, line): (Value, bool, Option<usize>) =
+            bridge::run(&self.lua, (&self.globals, &self.start, script), input, commands)?;
         match (value, line) {
             (value, None) => reply::to_resp(&value, is_resp3).map(Ok),
             (Value::String(text), Some(line)) => {

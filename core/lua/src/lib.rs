@@ -7,6 +7,7 @@
 //! | module | what it holds |
 //! |---|---|
 //! | `interpreter` | a thread's Luau, its compiled scripts and its garbage |
+//! | `bridge` | a run's words, calls and interrupts, on Luau's own stack |
 //! | `compiler` | checking a source, and compiling it within a budget |
 //! | `meter`, `stepping` | counting a run's work and memory, and timing its operators on long strings |
 //! | `overrun` | the CPU time of all the runs of a request, and of a turn |
@@ -14,12 +15,13 @@
 //! | `blind_calls`, `tokens` | finding the commands whose replies a script ignores |
 //! | `varargs`, `assignments` | Lua 5.1's table `arg`, and its order of assignments |
 //! | `shebang` | the flags on a script's first line |
-//! | `reply`, `number` | values to and from RESP, and numbers to and from text |
+//! | `reply`, `number` | a script's value as RESP, and numbers to and from text |
 
 #![warn(missing_docs)]
 
 mod assignments;
 mod blind_calls;
+mod bridge;
 mod compiler;
 mod interpreter;
 mod library;

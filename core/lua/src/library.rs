@@ -18,13 +18,12 @@ pub mod chance;
 mod json;
 mod msgpack;
 pub mod random;
-pub mod redis;
 mod structs;
 
 use mlua::{Error, Function, IntoLuaMulti, Lua, LuaString, Result, Table, Value};
 
 pub use self::arguments::{Arguments, number_in};
-use crate::{Halt, meter, stepping};
+use crate::{Halt, bridge, meter, stepping};
 
 /// Nested tables are read and written to this depth, which bounds the thread's stack.
 pub const MAX_NESTING: usize = 200;
@@ -36,7 +35,7 @@ const WORK_PER_NUMBER: usize = 2;
 pub fn natives(lua: &Lua) -> Result<Table> {
     let natives = functions!(lua,
         "find_literal" => find_literal,
-        "sha1hex" => redis::sha1hex,
+        "sha1hex" => sha1hex,
         "unescape" => unescape,
         "locate" => locate,
         "line" => |lua, _| Ok(line(lua)),
@@ -50,8 +49,7 @@ pub fn natives(lua: &Lua) -> Result<Table> {
         Ok(())
     };
     natives.raw_set("freeze", lua.create_function(freeze)?)?;
-    natives
-        .raw_set("charge", lua.create_function(|_, units: f64| meter::charge(units as usize))?)?;
+    bridge::install(lua, &natives)?;
     let is_builtin =
         |_: &Lua, it: Value| Ok(it.as_function().is_some_and(|it| it.info().what == "C"));
     natives.raw_set("is_builtin", lua.create_function(is_builtin)?)?;
@@ -85,6 +83,14 @@ fn function<T: IntoLuaMulti + 'static>(
 pub fn new_string(lua: &Lua, text: &[u8]) -> Result<LuaString> {
     stepping::note_string(text.len());
     lua.create_string(text)
+}
+
+fn sha1hex(lua: &Lua, arguments: &Arguments) -> Result<String> {
+    if arguments.values.len() != 1 {
+        return Err(Error::runtime("wrong number of arguments"));
+    }
+    let text = arguments.string(lua, 0)?.as_bytes();
+    meter::charge(60 + text.len() / 3).map(|()| crate::sha1_hex(&text))
 }
 
 /// Ends the run unless it has so much work left. Returns what it has.

@@ -11,7 +11,7 @@
 
 use std::{cell::RefCell, sync::OnceLock, time::Duration};
 
-use mlua::{Error, Lua, Result};
+use mlua::{Error, Result};
 
 use crate::{Halt, stepping};
 
@@ -94,15 +94,18 @@ impl Meter {
     }
 }
 
-pub fn start(work: u64, memory: usize) {
+pub fn start(work: u64) {
     METER.set(Meter {
         work_left: work,
-        first_memory: memory,
-        last_memory: memory,
         time_allowed: MAX_TIME.min(TIME_PER_UNIT * work as u32),
         next_reading: work.saturating_sub(WORK_PER_READING),
         ..Meter::default()
     });
+}
+
+/// Takes what the interpreter holds as the run begins.
+pub fn count_memory_from(memory: usize) {
+    METER.with_borrow_mut(|meter| (meter.first_memory, meter.last_memory) = (memory, memory));
 }
 
 pub fn work_left() -> u64 {
@@ -135,8 +138,9 @@ pub fn append(buffer: &mut Vec<u8>, text: &[u8]) -> Result<()> {
     charge(1 + text.len() / BYTES_ALLOCATED_PER_UNIT).map(|()| buffer.extend_from_slice(text))
 }
 
-pub fn interrupt(lua: &Lua) -> Result<()> {
-    let memory = lua.used_memory();
+/// Pays for an interrupt, at which the interpreter holds so much.
+#[inline]
+pub fn interrupt(memory: usize) -> Result<()> {
     METER.with_borrow_mut(|meter| {
         if stepping::is_clock_due() || meter.work_left < meter.next_reading {
             meter.read_clock();

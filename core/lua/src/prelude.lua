@@ -6,7 +6,7 @@
 -- the small helpers inlined.
 
 local native = ...
-local charge, afford, screen_pattern = native.charge, native.afford, native.screen_pattern
+local call, charge, afford, screen_pattern = native.call, native.charge, native.afford, native.screen_pattern
 
 local function pick(library, names)
   local picked = {}
@@ -36,9 +36,10 @@ local globals = pick(_G, "assert error getmetatable ipairs next pairs rawequal r
 globals._G, globals._VERSION = globals, "Lua 5.1"
 globals.cjson, globals.cmsgpack, globals.struct = native.cjson, native.cmsgpack, native.struct
 globals.bit, globals.__select = native.bit, select
+globals.KEYS, globals.ARGV = {}, {}
 
 -- The state of the run that is under way.
-local call, is_resp3, protected_calls
+local is_resp3, protected_calls
 
 ---------------------------------------------------------------------------------------------------- errors
 
@@ -387,8 +388,8 @@ local function uncaught(problem)
 end
 
 -- Returns the script's value and whether it chose RESP3, or else its error and, third, the line of that.
-return globals, function(script, new_call)
-  call, is_resp3, protected_calls, line = new_call, false, 0, 0
+return globals, function(script)
+  is_resp3, protected_calls, line = false, 0, 0
   local has_succeeded, value = leave(xpcall(script, uncaught))
   return value, is_resp3, not has_succeeded and line or nil
 end

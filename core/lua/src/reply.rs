@@ -1,50 +1,11 @@
-//! Redis's conversions between replies and Lua's values.
+//! Redis's conversion of what a script returns into a reply.
 
-use mlua::{Error, Lua, Result, Table, Value};
-use tallyport_model::step::ReplyToken;
+use mlua::{Error, Result, Table, Value};
 
 use crate::{
     library::{MAX_NESTING, WORK_PER_VALUE, entries, number_in},
     meter, number,
 };
-
-/// What a script sees of the next reply in `input`.
-pub fn from_resp(lua: &Lua, input: &mut &[u8]) -> Result<Value> {
-    meter::charge(WORK_PER_VALUE)?;
-    let string = |text| crate::library::new_string(lua, text).map(Value::String);
-    let record = |name, value| lua.create_table_from([(name, value)]).map(Value::Table);
-    let is_resp3_nil = input.starts_with(b"_");
-    let token =
-        ReplyToken::take(input).ok_or_else(|| Error::runtime("a command's reply is malformed"))?;
-    match token {
-        ReplyToken::Bulk(text) | ReplyToken::Verbatim(_, text) => string(text),
-        ReplyToken::Integer(integer) => Ok(Value::Number(integer as f64)),
-        ReplyToken::Nil => Ok(if is_resp3_nil { Value::Nil } else { Value::Boolean(false) }),
-        ReplyToken::Boolean(truth) => Ok(Value::Boolean(truth)),
-        ReplyToken::Status(text) => record("ok", string(text)?),
-        ReplyToken::Error(text) => record("err", string(text)?),
-        ReplyToken::BigNumber(text) => record("big_number", string(text)?),
-        ReplyToken::Double(text) => {
-            record("double", Value::Number(number::parse(text)?.unwrap_or(f64::NAN)))
-        }
-        ReplyToken::Array(items) => {
-            let list = lua.create_table_with_capacity(items, 0)?;
-            (0..items).try_for_each(|place| list.raw_set(place + 1, from_resp(lua, input)?))?;
-            Ok(Value::Table(list))
-        }
-        ReplyToken::Set(count) | ReplyToken::Map(count) => {
-            let (table, is_set) = (lua.create_table()?, matches!(token, ReplyToken::Set(_)));
-            for _ in 0..count {
-                let key = from_resp(lua, input)?;
-                table.raw_set(
-                    key,
-                    if is_set { Value::Boolean(true) } else { from_resp(lua, input)? },
-                )?;
-            }
-            record(if is_set { "set" } else { "map" }, Value::Table(table))
-        }
-    }
-}
 
 /// The reply, in RESP3, of a script that returns this value.
 pub fn to_resp(value: &Value, has_booleans: bool) -> Result<Vec<u8>> {

@@ -4,17 +4,28 @@ use tallyport_golden::{check_bytes, stored_types};
 
 use crate::{
     ClusterId, Slot, Timestamp,
+    backup::standby::Item,
     disk::Applied,
     history::{ChangeRecord, Cursor, Epoch, KeyCursor, Position, TimeBucket},
     key_scan,
     last_run::LastRun,
     rows::{Change, Changes},
-    step,
+    step::{self, DelegatedWrite},
     sync_clock::Hearsay,
     txn::receipt::Receipt,
 };
 
-stored_types!(step::Op, Applied, ChangeRecord, Epoch, Hearsay, LastRun, Receipt);
+stored_types!(
+    step::Op,
+    Applied,
+    ChangeRecord,
+    Epoch,
+    Hearsay,
+    LastRun,
+    Receipt,
+    Item,
+    DelegatedWrite
+);
 
 #[test]
 fn the_changes_in_a_log_entry_match_their_golden_bytes() {

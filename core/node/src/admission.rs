@@ -4,6 +4,7 @@
 //! requests and to large ones, and measures the delay by which coordinators size their windows.
 
 pub mod backlog;
+pub mod debts;
 pub mod giant_gate;
 pub mod intake;
 pub mod next_read;

@@ -38,7 +38,8 @@ pub struct Config {
     pub wall: Timestamp,
     /// Bytes of cache, which this worker divides among the shards that it leads.
     pub memory: usize,
-    /// Whether to emit [`Effect::Delivered`].
+    /// Whether to emit [`Effect::Delivered`], so that a trace shows what a worker sends to itself. It costs a copy
+    /// of each such message, so only the simulator turns it on. See journal/decisions/simulator.md.
     pub echo_local: bool,
     /// Timers and limits.
     pub tuning: Tuning,
@@ -68,7 +69,7 @@ pub struct Tuning {
     /// How long a draining node waits for others to take over what it leads.
     pub drain_timeout: Duration,
     /// Starts the hybrid clock at this node's own wall time, however wrong that is. Only the simulator
-    /// sets this, to show that the five promises hold while hybrid clocks are far apart.
+    /// sets this, to show that the five promises hold while hybrid clocks are far apart. See journal/decisions/timestamps.md.
     pub starts_at_own_wall: bool,
 }
 

@@ -24,27 +24,13 @@ use tallyport_model::{
 };
 
 use self::former_leaders::FormerLeaders;
-use crate::Config;
-
-/// A node that answered for a shard this recently is taken to lead it, whatever the map prefers.
-const LEADER_TTL: Duration = Duration::from_secs(1);
-/// A shard that has not answered for this long, which is more than an election takes, may well be
-/// serving on the other side of a partition.
-const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(2);
-/// For this long after a process ends, its messages may still arrive and the map may still prefer it.
-const EXIT_DELAY: Duration = Duration::from_secs(5);
-/// A planner that can act needs less time than this to make the map and a shard's leader agree.
-const PLANNER_DELAY: Duration = Duration::from_secs(2);
-/// A node that may be cut off asks so many shards at a time, so often.
-const SHARDS_PER_ROUND: u16 = 64;
-const ROUND_INTERVAL: Duration = Duration::from_millis(250);
-/// It is cut off after so many further rounds with no answer. They are counted, and not timed, since
-/// the node may stand still.
-const ROUNDS_TO_ANSWER: u32 = 4;
-/// A very large cluster asks one shard in each of this many rounds, which are this far apart.
-const SAMPLE: (u32, Duration) = (16, Duration::from_millis(500));
-/// Once the node is cut off, it asks in only one round of this many, which still gives each shard its turn.
-const SAMPLE_REST: u32 = SAMPLE.0 - 1;
+use crate::{
+    Config,
+    limits::client_routes::{
+        CUT_OFF_TIMEOUT, EXIT_DELAY, LEADER_TTL, PLANNER_DELAY, ROUND_INTERVAL, ROUNDS_TO_ANSWER,
+        SAMPLE, SAMPLE_REST, SHARDS_PER_ROUND,
+    },
+};
 
 pub(crate) struct ClientRoutes {
     /// Whether this is the worker that finds out whether the node is cut off.

@@ -22,17 +22,10 @@ use crate::{
     admission::script_time::ScriptTime,
     leader_acks::LocalAcks,
     lifetime_check::LifetimeCheck,
+    limits::coordinator_host::{LOCATE_TIMEOUT, MAX_ARRIVAL_BYTES, MAX_ARRIVALS},
     pubsub::{Doubts, Publisher, Receiver},
     router::Router,
 };
-
-/// How long `LOCATE` waits for a shard that has not been heard from lately to answer a leader ping.
-const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
-
-/// So many plain requests at most are gathered before the coordinator takes them.
-const MAX_ARRIVALS: usize = 64;
-/// A request with more bytes of steps is not gathered, since nothing counts its memory meanwhile.
-const MAX_ARRIVAL_BYTES: usize = 16 << 10;
 
 pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,

@@ -7,22 +7,18 @@
 //! Replicas go by the map that the node has adopted. Requests go by the newest, so that they never wait
 //! for this node's disk to save it.
 
+mod routing;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use tallyport_model::{
-    GroupId, Instant, NodeId, Slot, SlotMap, SlotRange, coverage, placement::ShardMap,
+    GroupId, Instant, NodeId, Slot, SlotMap, SlotRange, placement::ShardMap,
     quorum_recovery::Inspection, replication::TERMS_PER_GENERATION,
 };
 use tallyport_shard::SplitOrder;
-
-use crate::{context::WorkerContext, worker_message::WorkerReport};
-
-/// A whole map is large, so a worker asks for one no more often than this.
-const ASK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Division {
@@ -109,45 +105,5 @@ impl Division {
 
     pub fn nodes_of(&self, group: GroupId) -> Vec<NodeId> {
         self.map.as_ref().map_or_else(Vec::new, |map| map.nodes_of(group))
-    }
-}
-
-impl WorkerContext {
-    /// Routes by the [newest map](Division::newest_map).
-    pub fn set_routes(&mut self, map: &Arc<ShardMap>) {
-        self.division.routed = map.slots_with(u16::MAX);
-        self.route_by(map);
-    }
-
-    /// A worker on this node, or one of this worker's own leaders, knows of so many shards.
-    #[inline]
-    pub fn hear_of_shards(&mut self, shards: u16, node: NodeId) {
-        if shards > self.router.terms().shards {
-            self.catch_up_with(shards, node);
-        }
-    }
-
-    #[cold]
-    fn catch_up_with(&mut self, shards: u16, node: NodeId) {
-        let (division, now) = (&mut self.division, self.router.now());
-        let Some(map) = division.newest_map().cloned() else { return };
-        division.heard = division.heard.max(shards);
-        let planned = division.routed.shard_count();
-        if shards > planned && node != self.router.node && division.next_ask <= now {
-            coverage::reached("split: a node hears of a shard that its map lacks");
-            division.next_ask = now + ASK_INTERVAL;
-            self.router.tell_supervisor(WorkerReport::NewerMap(node));
-        }
-        if self.router.terms().shards < planned {
-            self.route_by(&map);
-        }
-    }
-
-    fn route_by(&mut self, map: &Arc<ShardMap>) {
-        // What the coordinator has already sent was addressed by the earlier division.
-        self.coordinator_host.route_effects(&mut self.router);
-        let slots = self.division.routed.as_of(self.division.heard.max(map.shards));
-        self.router.change_terms(|terms| terms.shards = slots.shard_count());
-        self.coordinator_host.set_map(map, slots, self.router.now());
     }
 }

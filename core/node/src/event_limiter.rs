@@ -3,18 +3,12 @@
 //! Each kind has an allowance for each window of time. What exceeds it is counted, and reported as
 //! one [`Event::Suppressed`] when the window ends.
 
-use std::time::Duration;
-
 use tallyport_model::{
     Instant,
     event::{Event, Kind},
 };
 
-const WINDOW: Duration = Duration::from_secs(10);
-/// Enough for every group of an ordinary worker to change its leader in one window.
-const GROUP_EVENTS_PER_WINDOW: u64 = 64;
-/// Clients can cause the other kinds at will.
-const OTHER_EVENTS_PER_WINDOW: u64 = 10;
+use crate::limits::event_limiter::{GROUP_EVENTS_PER_WINDOW, OTHER_EVENTS_PER_WINDOW, WINDOW};
 
 #[derive(Default)]
 pub(crate) struct EventLimiter {

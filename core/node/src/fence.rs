@@ -4,7 +4,7 @@
 //! that they send may reach a replica, a coordinator or the planner. The exception is a request to
 //! join, from a node that is not lost.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId, coverage,
@@ -14,10 +14,7 @@ use tallyport_model::{
     records::Record,
 };
 
-use crate::{router::Router, worker_message::WorkerReport};
-
-/// A whole map is large, so a worker has one shown to another history no more often than this.
-const SHOW_INTERVAL: Duration = Duration::from_millis(20);
+use crate::{limits::fence::SHOW_INTERVAL, router::Router, worker_message::WorkerReport};
 
 #[derive(Default)]
 pub(crate) struct Fence {

@@ -19,12 +19,9 @@ use tallyport_model::{
     records::{Ack, AckRequest, List},
 };
 
-use crate::router::Router;
+use crate::{limits::leader_acks::MOST_ACKS, router::Router};
 
 type Acks = Arc<HashMap<GroupId, LeaderAck>>;
-
-/// No node has replicas of more shards than this, and one that is left out only costs its reads a round.
-const MOST_ACKS: usize = 4096;
 
 /// The acks of all the workers that have a clone of it.
 #[derive(Clone, Default)]

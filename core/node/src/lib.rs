@@ -34,6 +34,7 @@ mod fence;
 mod health;
 mod leader_acks;
 mod lifetime_check;
+mod limits;
 mod pubsub;
 mod replica;
 mod replica_set;

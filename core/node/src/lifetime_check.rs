@@ -19,12 +19,10 @@ use tallyport_model::{
     wall_time::{self, Witnesses},
 };
 
-use crate::router::Router;
-
-/// Another clock may be this far ahead. A node takes a reading for its own time if drift explains
-/// the difference, so a healthy cluster needs some allowance.
-const TOLERANCE: Duration = Duration::from_millis(250);
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+use crate::{
+    limits::lifetime_check::{RETRY_INTERVAL, TOLERANCE},
+    router::Router,
+};
 
 pub(crate) struct LifetimeCheck {
     endpoint: Endpoint,
@@ -68,7 +66,7 @@ impl LifetimeCheck {
 
     /// Gives the clock new readings. A command that is under way may have gone by the old ones.
     pub fn set_witnesses(&mut self, witnesses: Witnesses, clock: &mut Clock) {
-        let now = clock.now();
+        let now = clock.wall_instant();
         let before = clock.agreed_wall(now);
         clock.set_witnesses(witnesses);
         if before.if_agreed().is_some() && clock.agreed_wall(now).latest > before.latest + TOLERANCE
@@ -81,7 +79,7 @@ impl LifetimeCheck {
 
     /// Keeps a request, or gives it back if it needs no check.
     pub fn hold(&mut self, ticket: Ticket, request: Request, clock: &Clock) -> Option<Request> {
-        let (now, mut begun, mut inner) = (clock.now(), clock.now(), &request);
+        let (now, mut begun, mut inner) = (clock.wall_instant(), clock.now(), &request);
         while let Request::Continuation { begun: earlier, request, .. } = inner {
             (begun, inner) = (begun.min(*earlier), request);
         }
@@ -119,7 +117,7 @@ impl LifetimeCheck {
         self.last_token += 1;
         let token = self.last_token;
         self.held.push(Held { ticket, request, slot, token, begun, since: now, dated, passed });
-        self.next_question = Some(now);
+        self.next_question = Some(clock.now());
         None
     }
 
@@ -144,8 +142,8 @@ impl LifetimeCheck {
         if self.held.is_empty() {
             return;
         }
-        let own = router.clock.own_wall();
-        let mut asked: BTreeSet<_> = router.clock.witnesses().fresh(own, now).collect();
+        let (own, read) = (router.clock.own_wall(), router.clock.wall_instant());
+        let mut asked: BTreeSet<_> = router.clock.witnesses().fresh(own, read).collect();
         let is_due = |it: &&Held| asked.is_empty() || now - it.since >= RETRY_INTERVAL;
         let shards: BTreeSet<_> =
             self.held.iter().take_while(is_due).map(|it| slots.owner(it.slot)).collect();
@@ -174,7 +172,7 @@ impl LifetimeCheck {
         if token > self.last_token {
             return Vec::new();
         }
-        let (theirs, now) = (Timestamp(own), router.now());
+        let (theirs, now) = (Timestamp(own), router.clock.wall_instant());
         let is_behind = |it: &Held, time| it.dated + (now - it.since) + TOLERANCE < time;
         // mutant: past_time_confirmed
         let is_confirmed = |it: &Held| !is_behind(it, theirs) && it.passed <= theirs;

@@ -16,8 +16,7 @@ use std::time::Duration;
 pub use receiver::Subscribers;
 pub(crate) use {doubts::Doubts, publisher::Publisher, receiver::Receiver};
 
-/// An idle publisher sends rounds to at most so many nodes in a second, on average.
-const HEARTBEATS_PER_SECOND: usize = 32;
+use crate::limits::pubsub::HEARTBEATS_PER_SECOND;
 
 /// The longest pause between a publisher's rounds, in a cluster of this size.
 fn heartbeat_interval(nodes: usize) -> Duration {

@@ -657,6 +657,10 @@ impl Replica {
         leader.verify(now).map_err(|fault| format!("the leader of {:?}: {fault}", self.group))
     }
 
+    pub fn open_attempts(&self) -> impl Iterator<Item = Attempt> {
+        self.leader_state.leader().into_iter().flat_map(|leader| leader.open_attempts())
+    }
+
     pub fn state(&self, now: Instant) -> ReplicaState {
         let shard = self.leader_state.leader().map(|leader| leader.report(now));
         let leading = self.leader_state.is_serving().then(|| {

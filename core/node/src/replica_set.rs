@@ -36,14 +36,13 @@ use tallyport_shard::{CachePledge, SharedRoom};
 
 use self::{by_group::ByGroup, log_budget::LogBudget, lost_writes::LostWrites};
 use crate::{
-    Effect, QuickLoad, context::WorkerContext, replica::Replica, router::Router,
+    Effect, QuickLoad,
+    context::WorkerContext,
+    limits::replica_set::{READ_STALL_TIMEOUT, SNAPSHOT_BYTES_AT_ONCE},
+    replica::Replica,
+    router::Router,
     worker_message::WorkerReport,
 };
-
-/// A request has been refused by the time that its load has taken this long.
-const READ_STALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// Small snapshots are taken together. Large ones take turns, so that no leader keeps its log for long.
-const SNAPSHOT_BYTES_AT_ONCE: u64 = 64 << 20;
 
 pub(crate) struct ReplicaSet {
     running: ByGroup<Box<ReplicaSlot>>,
@@ -151,6 +150,14 @@ impl ReplicaSet {
     #[inline(never)]
     fn fetch(&self, group: GroupId) {
         self.running.get(&group).into_iter().for_each(|slot| prefetch(&**slot));
+    }
+
+    /// Starts to fetch the room for an entry of about this size. The replica itself should have been fetched.
+    #[inline]
+    pub fn prefetch_entry(&mut self, group: GroupId, size: usize) {
+        if let Some(slot) = self.running.get_mut(&group) {
+            slot.replica.raft.prefetch_entry(size);
+        }
     }
 
     /// The only way to change a replica, so that the turn visits it afterwards.

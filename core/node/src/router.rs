@@ -22,6 +22,7 @@ use tallyport_transport::Lateness;
 use self::post::Post;
 use crate::{
     Config, Counters, Effect, WorkerMessage,
+    admission::debts::KnownDebts,
     event_limiter::EventLimiter,
     worker_message::{SupervisorCommand, WorkerMessageKind, WorkerReport},
 };
@@ -45,6 +46,7 @@ pub(crate) struct Router {
     pub lateness: Lateness,
     /// This worker's pressure in this turn, which is reported to coordinators.
     pub pressure: Pressure,
+    pub debts: KnownDebts,
     /// For how long the oldest message in its backlog has waited.
     pub backlog: Duration,
     terms: Terms,
@@ -70,6 +72,7 @@ impl Router {
             counters: Counters::default(),
             lateness: Lateness::default(),
             pressure: Pressure(0),
+            debts: KnownDebts::default(),
             backlog: Duration::ZERO,
             terms: Terms::default(),
             index: config.index,
@@ -159,7 +162,7 @@ impl Router {
         let Terms { users_edition, history, shards } = self.terms;
         let wall = SentTimes::pack(self.clock.own_wall(), self.clock.told_time());
         let (clock, pressure) = (self.clock.reading(), self.pressure);
-        Stamp { clock, wall, pressure, users_edition, history, shards }
+        Stamp { clock, wall, pressure, users_edition, history, shards, debts: self.debts.to_tell() }
     }
 
     fn seal_all(&mut self) {

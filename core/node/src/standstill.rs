@@ -4,10 +4,7 @@
 
 use std::time::Duration;
 
-/// A worker that is running looks at its sockets at least this often.
-pub const MAX_SLEEP: Duration = Duration::from_secs(1);
-/// A worker that is away for so much longer than it may sleep has stood still.
-pub const STANDSTILL: Duration = Duration::from_secs(1);
+pub use crate::limits::standstill::{MAX_SLEEP, STANDSTILL};
 
 /// Whether a worker has stood still, if it was away for so long and meant to sleep for at most `sleep`.
 #[inline]

@@ -8,7 +8,7 @@
 //!
 //! Nor does a node that is behind take published messages. They are sent again, or else count as missed.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use tallyport_model::{
     Endpoint, Instant, Message,
@@ -19,10 +19,7 @@ use tallyport_model::{
     users::EDITION_GRACE,
 };
 
-use crate::{router::Router, worker_message::WorkerReport};
-
-/// A whole map is large, so a worker has one sent no more often than this.
-const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+use crate::{limits::users_fence::UPDATE_INTERVAL, router::Router, worker_message::WorkerReport};
 
 #[derive(Default)]
 pub(crate) struct UsersFence {

@@ -8,7 +8,7 @@
 
 mod machines;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId, Timestamp, coverage,
@@ -18,19 +18,14 @@ use tallyport_model::{
 use tallyport_placement::{PlacementView, slow_nodes::next_round};
 
 use self::machines::Machines;
-use crate::{router::Router, worker_message::SupervisorCommand};
-
-/// The interval while the node has only its own clock, since its leaders wait for another.
-const URGENT_INTERVAL: Duration = Duration::from_millis(100);
-/// A witness is asked out of turn at most this often.
-const LEAST_INTERVAL: Duration = Duration::from_millis(3);
-/// It takes this many other clocks to outvote a wrong one.
-const WITNESSES_NEEDED: usize = 2;
-/// When no other machine has answered for so many rounds, leaders stop waiting for one.
-const ROUNDS_BEFORE_GOING_ON: u32 = 8;
-const NEIGHBOURS_PER_ROUND: usize = 4;
-/// Every question is paid for from this, so that a node which hears nothing cannot fill the network.
-const QUESTIONS: TokenBucket = TokenBucket::new(128, Duration::from_millis(50));
+use crate::{
+    limits::wall_clocks::{
+        LEAST_INTERVAL, NEIGHBOURS_PER_ROUND, QUESTIONS, ROUNDS_BEFORE_GOING_ON, URGENT_INTERVAL,
+        WITNESSES_NEEDED,
+    },
+    router::Router,
+    worker_message::SupervisorCommand,
+};
 
 pub(crate) struct WallClocks {
     witnesses: Witnesses,
@@ -97,7 +92,7 @@ impl WallClocks {
         let is_alone = neighbours.is_empty() && strangers.is_empty();
         (self.neighbours, self.strangers) = (neighbours, strangers);
         if is_alone != self.witnesses.is_alone {
-            self.witnesses.note_time(router.clock.own_wall(), router.now());
+            self.witnesses.note_time(router.clock.own_wall(), router.clock.wall_instant());
             self.witnesses.is_alone = is_alone;
             self.publish(router);
         }
@@ -111,7 +106,7 @@ impl WallClocks {
     /// If the node `surveys` the members, this returns whether they have several machines, when the
     /// shard map is known to be wrong about that.
     pub fn tick(&mut self, surveys: bool, router: &mut Router) -> Option<bool> {
-        let (now, own) = (router.now(), router.clock.own_wall());
+        let (now, own) = (router.clock.wall_instant(), router.clock.own_wall());
         let due = self.next_round.as_mut()?;
         let has_witness = router.clock.has_witness();
         let after = |last| if has_witness { next_round(last) } else { last + URGENT_INTERVAL };
@@ -148,7 +143,7 @@ impl WallClocks {
     /// Asks the witnesses out of turn. Each such question is paid for by an answer, so these cannot
     /// fill the network either.
     pub fn ask_again(&mut self, router: &mut Router) {
-        let (now, own) = (router.now(), router.clock.own_wall());
+        let (now, own) = (router.clock.wall_instant(), router.clock.own_wall());
         if now - self.last_extra_round < LEAST_INTERVAL {
             return;
         }
@@ -172,7 +167,7 @@ impl WallClocks {
             Ask { token, askers } => return self.answer(from, token, askers, router),
             Tell { token, askers, own, kernel } => (token, askers, own, kernel),
         };
-        let (node, now) = (from.node, router.now());
+        let (node, now) = (from.node, router.clock.wall_instant());
         let asked = Instant(token.wrapping_sub(self.token_offset));
         let is_prompt = asked <= now && now - asked <= MAX_ROUND_TRIP;
         if is_prompt && node != router.node && self.machines.is_member(node) {
@@ -196,7 +191,7 @@ impl WallClocks {
 
     /// Gives the reading its machine's one vote.
     fn count(&mut self, reading: Reading, router: &mut Router) {
-        let (now, own) = (router.now(), router.clock.own_wall());
+        let (now, own) = (router.clock.wall_instant(), router.clock.own_wall());
         let WallClocks { machines, witnesses, .. } = self;
         let is_companion = |node| machines.share_clock(node, router.node);
         witnesses.forget(|it| !machines.is_member(it) || is_companion(it));

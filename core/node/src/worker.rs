@@ -15,6 +15,7 @@ use tallyport_model::{
     frame::{Frame, FramePool},
     health::PacketCount,
     placement::Topology,
+    protocol::Attempt,
     request::{Request, Ticket},
     told_time::ToldTime,
     verify,
@@ -31,6 +32,7 @@ use crate::{
     coordinator_host::CoordinatorHost,
     fence::Fence,
     health::metrics_sampler::MetricsSampler,
+    limits::worker::{BATCH_DIVISOR, IN_FLIGHT_DIVISOR, MIN_BATCH_BYTES, MIN_REQUEST_BYTES},
     pubsub::Publisher,
     replica::Replica,
     replica_set::ReplicaSet,
@@ -40,14 +42,6 @@ use crate::{
     users_fence::UsersFence,
     worker_message::WorkerMessageKind,
 };
-
-/// Besides its cache, a worker may use this fraction as much again for log entries on their way,
-/// and the same for large requests. But it can always do one large thing at a time.
-const IN_FLIGHT_DIVISOR: usize = 6;
-const MIN_REQUEST_BYTES: usize = 16 << 20;
-/// A leader takes no more writes while its next log entry is this fraction of the worker's cache.
-const BATCH_DIVISOR: usize = 48;
-const MIN_BATCH_BYTES: usize = 512 << 10;
 
 /// One thread's share of a node. It is a pure state machine, which the [crate's loop](crate)
 /// drives.
@@ -379,6 +373,11 @@ impl Worker {
         }
     }
 
+    /// The attempts that have an intent in this group, if this worker leads it.
+    pub fn open_attempts(&self, group: GroupId) -> impl Iterator<Item = Attempt> {
+        self.replica_set.get(group).into_iter().flat_map(|replica| replica.open_attempts())
+    }
+
     /// Gives one of the rarer inputs to the part that it is for.
     #[inline(never)]
     fn dispatch(&mut self, input: Input) {
@@ -476,6 +475,7 @@ impl Worker {
             DiskEvent::Reads { hang } => ctx.agent().set_reads_hang(hang),
             DiskEvent::Reserve { spare } => self.replica_set.set_spare_reserve(spare),
             DiskEvent::Backlog { is_over } => self.replica_set.set_log_backlog(is_over),
+            DiskEvent::Debt(debt) => ctx.router.debts.set_own(debt),
             DiskEvent::Space { full } => {
                 self.replica_set.set_disk_full(full);
                 if let Some(supervisor) = &mut ctx.supervisor {

@@ -13,6 +13,7 @@ use tallyport_model::{
     request::{Answer, Request, Ticket},
     rows::{Query, Row},
     users::EDITION_GRACE,
+    wall_time,
 };
 use tallyport_node::{Config, Effect, Input, Stop, Surroundings, Tuning, Worker};
 use tallyport_placement::Identity;
@@ -43,11 +44,21 @@ struct Script {
     batches: VecDeque<Vec<Input>>,
     effects: Vec<Effect>,
     length: Duration,
+    /// How long it takes over each batch.
+    pace: Duration,
+    wall: Timestamp,
+}
+
+impl Script {
+    fn new(now: Instant, batches: VecDeque<Vec<Input>>) -> Script {
+        let (effects, length, pace) = Default::default();
+        Script { now, batches, effects, length, pace, wall: Timestamp(1) }
+    }
 }
 
 impl Surroundings for Script {
     fn clocks(&self) -> (Instant, Timestamp) {
-        (self.now, Timestamp(1))
+        (self.now, self.wall)
     }
     fn try_load(&mut self, _: GroupId, _: &Query) -> Option<Vec<Row>> {
         None
@@ -57,6 +68,7 @@ impl Surroundings for Script {
     }
     fn hand_over(&mut self, worker: &mut Worker, now: Instant) {
         self.batches.pop_front().into_iter().flatten().for_each(|input| worker.handle(now, input));
+        (self.now, self.wall) = (self.now + self.pace, self.wall + self.pace);
     }
     fn take_calls(&mut self, _: &mut Worker, _: Instant) -> bool {
         !self.batches.is_empty()
@@ -81,7 +93,7 @@ fn turn_of_batches(
     now: Instant,
     batches: VecDeque<Vec<Input>>,
 ) -> Vec<Effect> {
-    let mut script = Script { now, batches, effects: Vec::new(), length: Duration::ZERO };
+    let mut script = Script::new(now, batches);
     worker.turn(&mut script, now);
     script.effects
 }
@@ -122,6 +134,28 @@ fn a_worker_with_no_replicas_and_no_requests_stops_waking() {
 }
 
 #[test]
+fn a_question_that_comes_late_in_a_long_turn_is_told_no_time_from_before_it() {
+    let ask = Message::WallTime(wall_time::Message::Ask { token: 7, askers: 1 });
+    let ask = from_peer(Endpoint::Agent, Endpoint::Agent, Timestamp(1), ask);
+    let pace = Duration::from_millis(300);
+    let mut script = Script { pace, ..Script::new(START, [vec![], vec![ask]].into()) };
+    worker(0).turn(&mut script, START);
+    let told = sent(&script.effects).find_map(|it| match it.message {
+        Message::WallTime(wall_time::Message::Tell { own, .. }) => Some(Timestamp(own)),
+        _ => None,
+    });
+    assert!(told >= Some(Timestamp(1) + pace) && told <= Some(script.wall), "{told:?}");
+}
+
+#[test]
+fn a_pause_as_a_turn_begins_does_not_put_the_wall_time_ahead() {
+    let (mut worker, pause) = (worker(1), Duration::from_millis(300));
+    let mut script = Script { wall: Timestamp(1) + pause, ..Script::new(START + pause, [].into()) };
+    worker.turn(&mut script, START);
+    assert_eq!(worker.agreed_wall(script.now).latest, script.wall);
+}
+
+#[test]
 fn a_node_outside_any_cluster_refuses_requests() {
     let mut worker = worker(1);
     let request = Input::Request(Ticket(7), Request::Outcome { id: "order-17".into() });
@@ -152,8 +186,7 @@ fn a_slow_worker_takes_less_in_each_turn_and_drops_the_new_work_that_has_grown_s
         from_peer(from, to, Timestamp(0), Message::Shard(message))
     });
     let (mut worker, length) = (worker(1), Duration::from_millis(150));
-    let mut script =
-        Script { now: START, batches: [flood.collect()].into(), effects: Vec::new(), length };
+    let mut script = Script { length, ..Script::new(START, [flood.collect()].into()) };
     let replies = [(); 5].map(|()| {
         let now = script.now;
         worker.turn(&mut script, now);

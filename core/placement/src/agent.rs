@@ -13,7 +13,7 @@ mod maps;
 mod messages;
 mod requests;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration, vec::Drain};
+use std::{collections::BTreeSet, sync::Arc, vec::Drain};
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -35,6 +35,7 @@ use crate::{
     Effect, Identity, Stop, Tuning,
     decommission::Decommissions,
     heartbeater::Heartbeater,
+    limits::agent::EXIT_DELAY,
     local_map_store::{self, LocalMapStore, Record},
     outbox::Outbox,
     planner::Planner,
@@ -53,8 +54,6 @@ use crate::{
     users_check::UsersChecks,
 };
 
-/// How long a decommissioned node stays, so that an operator who is asking it hears the end.
-const EXIT_DELAY: Duration = Duration::from_millis(1500);
 const RELOCATING: &str = "WAITING: this node has a new peer address, and has yet to find its \
     cluster through --join; see its log";
 const UNUSABLE: &str = "WAITING: this node's files are damaged or old, and it keeps them until the \

@@ -20,10 +20,8 @@ use tallyport_model::{
     version::{Release, Version},
 };
 
-use crate::{local_map_store::Record, outbox::Outbox};
+use crate::{limits::heartbeater::LOST_AFTER_REPORTS, local_map_store::Record, outbox::Outbox};
 
-/// After this many unanswered reports, the map's group may have moved away altogether.
-const LOST_AFTER_REPORTS: u32 = 6;
 /// What an operator is told while a request that was sent to the planner has had no effect.
 pub(crate) const AWAITING_PLANNER: &str = "waiting for the shard map's group to agree";
 

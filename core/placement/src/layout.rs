@@ -10,34 +10,22 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyport_model::{
     ClusterId, Endpoint, GroupId, HashMap, NodeId, ReplicaId,
-    placement::{
-        Assignment, Cells, DEFAULT_REPLICAS, Formed, Member, Profile, Properties, Property, Role,
-        ShardMap,
-    },
+    placement::{Assignment, Cells, Formed, Member, Profile, Properties, Property, Role, ShardMap},
 };
 
 use crate::{
     Tuning,
     cells::{CellMember, cell_count, divide},
     failure_domain::FailureDomain,
+    limits::layout::{
+        EXCHANGE_PARTNERS, MAX_DEFAULT_SHARDS, MAX_NODES_FOR_MIN_SHARDS, MIN_SHARDS_PER_NODE,
+        REPLICAS, WITNESSED_FROM,
+    },
     place::{self, Place},
     sharing::{Sharing, is_worth_spreading},
     successors,
     worker_loads::WorkerLoads,
 };
-
-pub(crate) const REPLICAS: usize = DEFAULT_REPLICAS as usize;
-/// From this many nodes on, the map has as many voters, and [witnesses](crate::startup::runs) each
-/// node's runs. It then keeps a majority without any two nodes, which may be most of a shard.
-pub(crate) const WITNESSED_FROM: usize = 5;
-/// Beyond this, shards would differ by more than a quarter in their numbers of slots.
-const MAX_DEFAULT_SHARDS: usize = 4096;
-/// With fewer, whoever takes over one shard of a dead node gains more than a quarter.
-const MIN_SHARDS_PER_NODE: usize = 4;
-/// That holds up to this many nodes. In a fleet of one-thread nodes, the cost of idle shards matters more.
-const MAX_NODES_FOR_MIN_SHARDS: usize = 64;
-/// Each shard considers an exchange with this many of the next shards of its cell and worker.
-const EXCHANGE_PARTNERS: usize = 36;
 
 /// What an operator asks of `init`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

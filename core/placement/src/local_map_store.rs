@@ -33,7 +33,7 @@ use tallyport_model::{
     version::Version,
 };
 
-use crate::{Effect, PlacementView, ReplicaAssignment, outbox::Outbox, startup::runs::RunHistory};
+use crate::{Effect, PlacementView, ReplicaAssignment, outbox::Outbox, run_history::RunHistory};
 
 /// A record that requires more than the first cluster version begins with this byte and that version, so
 /// that a release can say why it cannot read the rest. Any other record begins with 0 or 1.

@@ -1,6 +1,6 @@
 //! Collects effects, and keeps at home the messages that a node sends to itself.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc};
 
 use tallyport_model::{
     GroupId, Instant, NodeId,
@@ -8,11 +8,10 @@ use tallyport_model::{
     request::Ticket,
 };
 
-use crate::Effect;
-
-/// A whole map is large, so a node sends only so many in a window. The others ask again.
-const MAPS_PER_WINDOW: usize = 16;
-const MAP_WINDOW: Duration = Duration::from_millis(100);
+use crate::{
+    Effect,
+    limits::outbox::{MAP_WINDOW, MAPS_PER_WINDOW},
+};
 
 pub(crate) struct Outbox {
     pub me: Profile,

@@ -65,15 +65,12 @@ use self::{
     relief::Relief,
     room::Room,
 };
-use crate::{Effect, Tuning, layout, outbox::Outbox, quorum_recovery, settings};
-
-/// Further nodes are not admitted.
-const MAX_MEMBERS: usize = 16_384;
-/// Beyond this, a decommissioned node is forgotten, and would join afresh if it were started.
-const MAX_LEFT: usize = 256;
-/// More silent members than this are invited in turns. A planner that is late misses them all, and each
-/// invitation needs a connection of its own.
-const MAX_INVITES: usize = 32;
+use crate::{
+    Effect, Tuning, layout,
+    limits::planner::{MAX_INVITES, MAX_LEFT, MAX_MEMBERS},
+    outbox::Outbox,
+    quorum_recovery, settings,
+};
 
 pub(crate) struct Planner {
     tuning: Tuning,

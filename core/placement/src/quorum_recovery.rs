@@ -28,7 +28,6 @@ mod trust;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use tallyport_model::{
@@ -50,28 +49,15 @@ pub(crate) use self::{
     plan::{amend, recovered_map},
     trust::Trust,
 };
-use crate::{Effect, outbox::Outbox};
+use crate::{
+    Effect,
+    limits::quorum_recovery::{
+        APPLY_ROUNDS, CATCH_UP_ROUNDS, CONCURRENT_AUDITS, ELECTION_ROUNDS, FIRST_AUDIT_ROUND,
+        HOLDING_BACK_TTL, MAX_RUNS, RESEND_ROUNDS, ROUND_INTERVAL,
+    },
+    outbox::Outbox,
+};
 
-/// The oldest run is dropped to make room for another.
-const MAX_RUNS: usize = 4;
-/// The least time between two rounds of a run's messages.
-const ROUND_INTERVAL: Duration = Duration::from_millis(200);
-/// An inspection is asked for again after this many rounds, since its question may be large.
-const RESEND_ROUNDS: u32 = 5;
-/// No log is audited before this round, which is over four seconds after the lost nodes fell silent.
-/// By then no anchor will commit an attempt that they prepared, however late its Decide arrives.
-const FIRST_AUDIT_ROUND: u32 = 24;
-/// How many shards read their logs at once.
-const CONCURRENT_AUDITS: usize = 16;
-/// A plan that is not in the map after this many rounds has been overtaken. A rebuilt group then has as
-/// many again to elect its leader.
-const APPLY_ROUNDS: u32 = 150;
-/// A source that was rebuilt before it rebooted leads again within this many rounds of its start.
-const ELECTION_ROUNDS: u32 = 15;
-/// The other survivors vote again within this many rounds, unless they need a snapshot.
-const CATCH_UP_ROUNDS: u32 = 25;
-/// A node that has said that it holds back counts as running for this long.
-const HOLDING_BACK_TTL: Duration = Duration::from_secs(2);
 const CHANGED: &str = "the cluster changed while the recovery was being planned; run it again";
 
 pub(crate) struct Recoveries {

@@ -4,8 +4,6 @@
 //! A request names the version of the map that its sender saw. The planner ignores one from before
 //! the last change, so a late copy cannot undo that change.
 
-use std::time::Duration;
-
 use tallyport_model::{
     GroupId, HashSet, Instant,
     placement::{AdminAnswer, DEFAULT_REPLICAS, Message, Role, Setting, ShardMap},
@@ -14,16 +12,9 @@ use tallyport_model::{
 use crate::{
     failure_domain::zone_key,
     heartbeater::{AWAITING_PLANNER, Heartbeater},
+    limits::settings::{CONFIRMATION_TTL, MAX_LEADER_ZONES, MAX_ZONE_BYTES, MOST_REPLICAS},
     outbox::Outbox,
 };
-
-/// With this many replicas, a shard survives the loss of any two nodes.
-const MOST_REPLICAS: u8 = 5;
-/// More names than this are refused, since every node stores them.
-const MAX_LEADER_ZONES: usize = 64;
-const MAX_ZONE_BYTES: usize = 1024;
-/// How long the planner's word is good for.
-const CONFIRMATION_TTL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct SettingChanges {

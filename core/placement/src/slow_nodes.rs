@@ -38,27 +38,14 @@ use self::{
     slow_state::SlowState,
     spells::Spells,
 };
-use crate::{PlacementView, Tuning};
-
-/// Neighbours are compared once in each period. It is three of Raft's heartbeats, so that an idle
-/// node never wakes merely to ping.
-const PERIOD: Duration = Duration::from_millis(450);
-/// A node with work, or with a late neighbour, pings every one or two of these, at random so that
-/// it cannot fall into step with a regular pause.
-const PING_UNIT: Duration = Duration::from_millis(50);
-/// It keeps up that pace for this long after it last had work.
-const ACTIVE_TTL: Duration = Duration::from_secs(2);
-/// A follower has work if it logs this many bytes a second. An idle shard map logs far fewer.
-pub const ACTIVE_LOG_RATE: u32 = 4096;
-/// Among more than so many nodes, any node has work only if it logs that many. Small nodes that share
-/// machines would otherwise spend more on pings than on requests.
-const LARGE_CLUSTER: (usize, u32) = (64, 256 << 10);
-/// Fewer other neighbours than this do not show what delays are common.
-const ENOUGH_TO_COMPARE: usize = 4;
-/// A node watches this many neighbours of its own choice, and as many again at their request.
-const WATCHED: usize = 6;
-/// What a node said in a suspicion report is believed for this long.
-const MESSAGE_TTL: Duration = Duration::from_secs(3);
+pub use crate::limits::slow_nodes::ACTIVE_LOG_RATE;
+use crate::{
+    PlacementView, Tuning,
+    limits::slow_nodes::{
+        ACTIVE_TTL, DELAY_IN_OVERLOAD, ENOUGH_TO_COMPARE, LARGE_CLUSTER, MESSAGE_TTL,
+        OVERLOAD_MEMORY, PERIOD, PING_UNIT, WATCHED,
+    },
+};
 
 /// Something that the node must do for its detector.
 #[derive(Debug, Clone)]
@@ -94,6 +81,8 @@ pub struct SlowNodeDetector {
     distances: BTreeMap<String, Duration>,
     /// The peak of the wait that is common among its neighbours, which fades within seconds.
     common_wait: Duration,
+    /// Until when this node itself counts as full.
+    full_until: Instant,
     slow_state: SlowState,
     slow_nodes: Vec<(NodeId, Slowness)>,
     period_ends: Instant,
@@ -126,6 +115,8 @@ struct Peer {
     /// What it last said of itself in a suspicion report, and when.
     says_slow: Option<Slowness>,
     metrics: NodeMetrics,
+    /// Until when it counts as having no room for more leaders.
+    full_until: Instant,
     hears_us: bool,
     heard: Instant,
 }
@@ -172,6 +163,7 @@ impl SlowNodeDetector {
             peers: BTreeMap::new(),
             distances: BTreeMap::new(),
             common_wait: Duration::ZERO,
+            full_until: now,
             slow_state: SlowState::default(),
             slow_nodes: Vec::new(),
             period_ends: now,
@@ -220,6 +212,9 @@ impl SlowNodeDetector {
                 if let Some(peer) = self.peers.get_mut(&from) {
                     (peer.says_slow, peer.metrics, peer.heard) = (own_slowness, own_metrics, now);
                     peer.hears_us = hears_you;
+                    if own_metrics.full {
+                        peer.full_until = now + OVERLOAD_MEMORY;
+                    }
                 }
                 self.slow_state.record_report(from, suspicion, now);
                 self.update_slow_nodes(now);
@@ -306,6 +301,18 @@ impl SlowNodeDetector {
         self.grace
     }
 
+    /// The delay that says nothing against a node that is full, because too few of the others have room for
+    /// its leaders. The planner can still move those that fit.
+    fn delay_from_overload(&self, node: NodeId, now: Instant) -> Duration {
+        let others = self.peers.iter().filter(|&(&other, peer)| peer.watched && other != node);
+        let full = others.clone().filter(|(_, peer)| now < peer.full_until).count();
+        let others = others.count();
+        // mutant: overload_evicts_nobody
+        let is_overloaded = others >= ENOUGH_TO_COMPARE && 3 * full >= others;
+        let full_until = self.peers.get(&node).map_or(self.full_until, |peer| peer.full_until);
+        DELAY_IN_OVERLOAD * u32::from(is_overloaded && now < full_until)
+    }
+
     fn has_work(&self, metrics: NodeMetrics) -> bool {
         match self.is_cluster_large() {
             true => metrics.log_rate >= LARGE_CLUSTER.1,
@@ -363,6 +370,9 @@ impl SlowNodeDetector {
     }
 
     fn end_period(&mut self, metrics: NodeMetrics, now: Instant) {
+        if metrics.full {
+            self.full_until = now + OVERLOAD_MEMORY;
+        }
         self.measure_distances();
         self.peers.values_mut().for_each(|peer| peer.count_missing_answer(now));
         let findings = self.compare_peers(metrics, now);
@@ -372,8 +382,13 @@ impl SlowNodeDetector {
         let common = lateness::common_wait(self.watched().map(|peer| peer.metrics));
         // mutant: all_starved_is_nobody_slow
         self.common_wait = common.max(self.common_wait * 7 / 8);
-        let starvation = lateness::starvation(metrics, self.common_wait.max(self.grace / 2))
-            .filter(|_| may_suspect_more);
+        let overload = self.delay_from_overload(self.me, now);
+        let usual = self.common_wait.max(self.grace / 2).max(overload);
+        let neighbours = Vec::from_iter(self.watched().map(|peer| (peer.metrics, peer.sample)));
+        let isolation = lateness::isolation(metrics, neighbours.iter().copied())
+            .filter(|_| overload.is_zero() && neighbours.len() >= ENOUGH_TO_COMPARE);
+        let starvation =
+            lateness::starvation(metrics, usual).or(isolation).filter(|_| may_suspect_more);
         self.slow_state.record_starvation(starvation);
 
         for (node, sample, finding) in findings {
@@ -448,6 +463,7 @@ impl SlowNodeDetector {
             };
             // In a late cluster some neighbour is always far later than the rest, by chance.
             let stands_out = |it: &Slowness| match it.cause {
+                _ if it.measured.get() < 2 * self.delay_from_overload(node, now) => false,
                 // mutant: disks_slow_in_turn
                 Cause::Disk => it.measured.get() > 2 * common(|peer| &peer.sync_spells),
                 Cause::Loss => self.grace < PERIOD / 2,

@@ -31,7 +31,10 @@ use self::{
     summary::{Responses, StatusSummary},
     verdict::verdict,
 };
-use crate::layout::{REPLICAS, WITNESSED_FROM, replicas_promised};
+use crate::{
+    layout::replicas_promised,
+    limits::layout::{REPLICAS, WITNESSED_FROM},
+};
 
 /// Answers a request for a status or an overview. Nothing else follows from those.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {

@@ -20,12 +20,11 @@ use tallyport_model::{
     users::EDITION_GRACE,
 };
 
-use crate::outbox::Outbox;
+use crate::{
+    limits::user_confirmations::{FIRST_RETRY, LAST_RETRY},
+    outbox::Outbox,
+};
 
-/// The wait before the members are asked again doubles from the first of
-/// these to the second.
-const FIRST_RETRY: Duration = Duration::from_millis(5);
-const LAST_RETRY: Duration = Duration::from_millis(160);
 /// Any report will do, so requests for them need no numbers of their own. Other calls have random ones.
 const ANY_CALL: u64 = u64::MAX;
 

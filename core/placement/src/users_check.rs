@@ -7,7 +7,7 @@
 //! A change to the users is acknowledged once a majority of the map's group has saved it. So if fewer
 //! answer, nobody can say whether the sender is still an admin, and they must show the node's recovery key.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use tallyport_model::{
     Instant, NodeId,
@@ -15,12 +15,11 @@ use tallyport_model::{
     request::Ticket,
 };
 
-use crate::outbox::Outbox;
+use crate::{
+    limits::users_check::{INTERVAL, QUESTIONS},
+    outbox::Outbox,
+};
 
-/// A member that ignores this many questions is not waited for. They are counted and not timed, so
-/// that a pause of this node is not taken for the silence of the others.
-const QUESTIONS: u32 = 5;
-const INTERVAL: Duration = Duration::from_millis(200);
 const OUTDATED: &str = "the users have changed since this node let the request in; run it again";
 const UNCONFIRMED: &str = "too few nodes answer from sound disks to confirm that you are still an \
     admin; give --key-file the file RECOVERY_KEY from this node's --dir";

@@ -22,6 +22,7 @@ use tallyport_model::{
     users::{DEFAULT_USER, KeyPattern, User, Users},
 };
 
+use self::rules::Sender;
 use crate::{
     api::{Call, SlowLogCall},
     error::{Error, NO_ID, Result, quote},
@@ -119,13 +120,6 @@ impl Policy {
         let knows = |user: &User| user.passwords.iter().any(|hash| Some(&**hash) == proven);
         self.enabled(name).filter(|user| user.needs_no_password || knows(user))
     }
-}
-
-/// Whom a connection logged in as, and with which password.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Sender {
-    name: String,
-    proven: Option<String>,
 }
 
 impl Sender {
@@ -285,7 +279,9 @@ impl Access {
     fn lend_to_scripts(&self, steps: &mut Steps) {
         let user = self.restricted_user();
         let with_rights = |step: StepRef| {
-            let Some(Op::Script(mut op)) = step.rare_op() else { return None };
+            let Some(Op::Script(mut op)) = step.answered().then(|| step.rare_op())? else {
+                return None;
+            };
             let ScriptOp::Run(script) = &mut *op else { return None };
             (std::mem::replace(&mut script.user, user.clone()) != user).then_some(Op::Script(op))
         };

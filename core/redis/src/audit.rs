@@ -5,12 +5,10 @@
 
 use std::sync::{Arc, Mutex};
 
-use crate::error::Error;
-
-/// A longer name is cut short.
-const MAX_NAME_CHARS: usize = 128;
-/// Further entries of one turn are only counted.
-const MAX_ENTRIES: usize = 16;
+use crate::{
+    error::Error,
+    limits::audit::{MAX_ENTRIES, MAX_NAME_CHARS},
+};
 
 /// Something that a connection has done.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 //! What commands can see and change of their connection.
 
 mod checked_read;
+pub mod consumer;
 mod contention;
 pub mod listing;
 pub mod modes;
@@ -25,12 +26,9 @@ use crate::{
     acl::Access,
     api::Call,
     client::{
+        consumer::Consumer,
         multi::{Block, Exec},
         read_modify_write::{Ending, ReadModifyWrite},
-    },
-    commands::{
-        async_requests::Number, client::ClientsReply, history::feed::Consumer, listing_guard,
-        pubsub::PubSubReply,
     },
     error::{Error, Result},
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
@@ -257,17 +255,19 @@ impl Client {
     }
 
     pub fn set_name(&mut self, name: Blob) {
-        self.sees_one_node |= name.ends_with(listing_guard::ONE_NODE_NAME.as_bytes());
+        self.sees_one_node |= name.ends_with(listing::ONE_NODE_NAME.as_bytes());
         self.name = name;
     }
 
     pub fn start_read_modify_write(&mut self, block: Block) -> Result {
-        let has_script = block.has_script || multi::is_scripting(self.command);
-        let mut scripts = has_script.then(|| Box::new(Scripts::new(self.setting_of(&block))));
+        let time_key = block.key_for_time();
+        let has_script =
+            block.has_script || multi::is_scripting(self.command) || time_key.is_some();
+        let mut scripts =
+            has_script.then(|| Box::new(Scripts::new(self.setting_of(&block), time_key)));
         // Only a script that runs here shows which keys it reads.
         scripts.iter_mut().for_each(|it| it.run_here |= self.modes.tracks_next());
-        let read_modify_write =
-            ReadModifyWrite::new(block, scripts, !listing_guard::may_list(self));
+        let read_modify_write = ReadModifyWrite::new(block, scripts, !listing::may_list(self));
         self.call(Call::Moment, Awaited::ReadModifyWrite(Box::new(read_modify_write)))
     }
 
@@ -380,4 +380,28 @@ fn confine(request: Request, pin: Pin) -> Result<Request> {
         }
         _ => Err(ONLY_READS.into()),
     }
+}
+
+/// The client's number for a command. A short one is sent back as it was spelt, and is never worked out.
+#[derive(Clone, Copy)]
+pub enum Number {
+    Digits { word: u64, count: u8 },
+    Any(i64),
+}
+
+/// How what the node has found becomes a reply.
+pub enum ClientsReply {
+    Lines,
+    Count,
+    /// `OK` if any was found.
+    Status,
+}
+
+/// How the outputs of all nodes become replies.
+pub enum PubSubReply {
+    /// One for each of so many `PUBLISH`es.
+    Receivers(usize),
+    Subscribers(Vec<Topic>),
+    Names,
+    NameCount,
 }

@@ -17,7 +17,6 @@ mod keywords;
 pub mod listing_guard;
 mod lists;
 pub mod pubsub;
-mod random_key;
 mod restore;
 pub mod scans;
 pub mod scripts;
@@ -29,6 +28,7 @@ mod sorted_sets;
 mod strings;
 mod syntax;
 pub mod table;
+mod tail;
 #[cfg(test)]
 mod tests;
 mod transactions;

@@ -64,7 +64,7 @@ impl Error {
     pub fn may_pass(&self) -> bool {
         matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN, TOO_MUCH_SOURCE, TOO_MANY_SCRIPTS].contains(&&**text))
             || matches!(self, Error::Reply(text) if text.starts_with(tallyport_lua::COMPILE_ERROR))
-            || matches!(self, Error::Reply(text) if crate::commands::listing_guard::is_refusal(text))
+            || matches!(self, Error::Reply(text) if is_listing_refusal(text))
             || self.is_denial()
     }
 
@@ -74,7 +74,7 @@ impl Error {
         let Error::Reply(text) = &self else { return self };
         let code = match &**text {
             SCRIPT_TOO_SLOW => "OVERLOADED",
-            text if crate::commands::listing_guard::is_refusal(text) => "UNAVAILABLE",
+            text if is_listing_refusal(text) => "UNAVAILABLE",
             _ => return self,
         };
         text.replacen("ERR", code, 1).into()
@@ -190,4 +190,14 @@ impl From<Limit> for Error {
 /// A client's bytes, made short and safe enough to repeat back.
 pub fn quote(bytes: &[u8]) -> String {
     format!("'{}'", bytes[..bytes.len().min(128)].escape_ascii())
+}
+
+pub const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
+
+pub const LISTING_REFUSAL: &str =
+    "ERR every master has all keys, so asking each would count them many times";
+
+/// Such an error depends on the connection, so it must not become an ID's outcome.
+pub fn is_listing_refusal(text: &str) -> bool {
+    text.starts_with(LISTING_REFUSAL)
 }

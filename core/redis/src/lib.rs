@@ -39,8 +39,8 @@ mod script_cache;
 mod session;
 
 pub use acl::{
-    CompiledPatterns, NOT_JOINED, Policy, Sender,
-    rules::{Hasher, Password, Rule, UserEdit},
+    CompiledPatterns, NOT_JOINED, Policy,
+    rules::{Hasher, Password, Rule, Sender, UserEdit},
 };
 pub use api::{
     Call, CallId, InfoField, LoadShedder, Location, Moment, RequestSummary, Response, SlowLogCall,

@@ -15,14 +15,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     error::{Limit, Result},
-    limits::{BUFFER_BYTES, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES},
+    limits::{BUFFER_BYTES, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES, plan::LONG_KEY_BYTES},
     plan::read_phase::ReadPhase,
     reply::ReplyFormat,
     resp::Arguments,
 };
-
-/// Once a plan's keys fill a buffer, the slot of one that is this long is remembered for the next step.
-const LONG_KEY_BYTES: usize = 64;
 
 /// Adds a command's steps to a plan, and says how their outputs make its reply. It checks its
 /// arguments before it [asks](crate::plan::read_phase) anything, so that `MULTI` can refuse it at once.

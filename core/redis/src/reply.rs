@@ -25,9 +25,9 @@ pub use self::{
     sorted_sets::{Aggregate, Combination, Shape, SortedSetReply, scored},
 };
 use crate::{
-    commands::snapshots::CURSOR_MARK,
     error::{Error, NOT_FLOAT, NOT_INTEGER},
     glob::Pattern,
+    limits::reply::CURSOR_MARK,
     resp::{Protocol, Replies},
 };
 
@@ -455,6 +455,11 @@ fn text(output: &Output) -> &[u8] {
 fn end_of_range(from: u32, count: u32, size: u64) -> u32 {
     let ranges = size.div_ceil(count.max(512).into()).clamp(1, 64);
     u32::try_from(u64::from(from) + (1u64 << 32).div_ceil(ranges)).unwrap_or(0)
+}
+
+/// Where a scan goes on, if this cursor is from a snapshot.
+pub(super) fn unmarked(cursor: u64) -> Option<u32> {
+    cursor.checked_sub(CURSOR_MARK)?.try_into().ok()
 }
 
 #[cfg(test)]

@@ -16,14 +16,10 @@ use std::{
 
 use tallyport_model::{Instant, ProcessSeed};
 
-use crate::resp::{Arguments, is};
-
-/// A mark lasts until this many whole seconds have begun, which is longer than clients back off.
-const MARK_SECONDS: u8 = 3;
-/// These take 512 KiB, from the first refusal onwards. A full bucket loses its oldest mark.
-const BUCKETS_PER_WORKER: usize = 1 << 14;
-/// Clients are taken to resend if more than one in this many refused transactions comes back.
-const ONE_RESENT_IN: u64 = 4;
+use crate::{
+    limits::resends::{BUCKETS_PER_WORKER, MARK_SECONDS, ONE_RESENT_IN},
+    resp::{Arguments, is},
+};
 
 /// It lies within one cache line.
 #[derive(Default)]

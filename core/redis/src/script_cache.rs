@@ -13,11 +13,10 @@ use tallyport_model::{
 };
 
 use self::habits::Habits;
-use crate::limits::MAX_ID_BYTES;
-
-/// Each of the two tables holds about so much.
-const MAX_BYTES: usize = 4 << 20;
-const BYTES_PER_SCRIPT: usize = 128;
+use crate::limits::{
+    MAX_ID_BYTES,
+    script_cache::{BYTES_PER_SCRIPT, MAX_BYTES},
+};
 
 /// A script's SHA-1, in lower-case hexadecimal.
 pub type Sha = [u8; 40];

@@ -15,19 +15,13 @@ use tallyport_model::{
     verify,
 };
 
-use crate::{context::Context, warm_up::WarmUp};
-
-/// Bounds a page of entries that are too small to reach its limit in bytes.
-const MAX_PAGE_ENTRIES: u64 = 4096;
-/// A checkpoint is given room for at least this many entries.
-const FEW_BODIES: usize = 32;
-/// The memory that a fetch is charged until its entries arrive, since their size is not known.
-const FETCH_CHARGE: usize = 1 << 20;
-/// While a group commits without them, followers catch up only this many times as fast as it does,
-/// since a flood would delay the requests that share their links, threads and disks.
-const CATCH_UP_PACE: usize = 3;
-/// But they may always have this much in a tick.
-const LEAST_CATCH_UP_BYTES: usize = 64 << 10;
+use crate::{
+    context::Context,
+    limits::apply::{
+        CATCH_UP_PACE, FETCH_CHARGE, FEW_BODIES, LEAST_CATCH_UP_BYTES, MAX_PAGE_ENTRIES,
+    },
+    warm_up::WarmUp,
+};
 
 #[derive(Default)]
 pub(crate) struct Applier {

@@ -4,16 +4,20 @@
 //! which only the oldest and the newest are partly unused.
 
 use bytes::{Bytes, BytesMut};
+use tallyport_model::prefetch_room;
 
-/// The allocator makes several of this size at a time, and of 8 KB only one.
-const BUFFER_BYTES: usize = 7 << 10;
-/// A larger body gets a buffer of its own, so that little is wasted at the end of a shared one.
-const MAX_SHARED_BYTES: usize = BUFFER_BYTES / 4;
+use crate::limits::arena::{BUFFER_BYTES, MAX_SHARED_BYTES};
 
 #[derive(Default)]
 pub(crate) struct Arena(BytesMut);
 
 impl Arena {
+    /// Starts to fetch the room that a body of this length will take.
+    #[inline]
+    pub fn prefetch(&mut self, length: usize) {
+        prefetch_room(self.0.spare_capacity_mut(), length + 63);
+    }
+
     #[inline]
     pub fn copy(&mut self, body: &[u8]) -> Bytes {
         if body.len() > MAX_SHARED_BYTES {

@@ -14,13 +14,9 @@ use tallyport_model::{Instant, ReplicaId, disk::Membership, replication::Health}
 use crate::{
     context::Context,
     leader::{Leadership, peer::Peer},
+    limits::disk_space::{SHORTFALL_MARGIN, WORTHWHILE_DIVISOR},
     quorum,
 };
-
-/// A snapshot must be smaller by this fraction to be worth copying to a full disk.
-const WORTHWHILE_DIVISOR: u64 = 16;
-/// Sizes are estimates, so a snapshot must also free this many times the space that is missing.
-const SHORTFALL_MARGIN: u64 = 2;
 
 /// What the owner has said of this replica's disk.
 #[derive(Default)]

@@ -35,19 +35,15 @@ use tallyport_model::{
     replication::{Body, Credibility, Health, RecoveryState, TERMS_PER_GENERATION},
 };
 
-use crate::{context::Context, incarnation::Incarnations, quorum};
+use crate::{
+    context::Context,
+    incarnation::Incarnations,
+    limits::disk_verification::{
+        AWAIT_RECORD_FOR, MAX_WITNESSES, REPORT_WAIT_AFTER, VOTERS_WITH_ONE_TO_SPARE,
+    },
+    quorum,
+};
 
-/// Replicas outside the membership that we remember having heard from; any more are not asked.
-const MAX_WITNESSES: usize = 64;
-/// A replica waits for this many times `restart_timeout` to have its run recorded. Then it may claim
-/// without that, which makes an old disk of any other copy.
-const AWAIT_RECORD_FOR: u32 = 2;
-/// Among this many voters, any majority that counts a replica has two others. So one may be missing
-/// from the witnesses of that replica's claim.
-// mutant: spared_among_three
-const VOTERS_WITH_ONE_TO_SPARE: usize = 4;
-/// A replica says that it waits once it has done so for this many times `restart_timeout`.
-const REPORT_WAIT_AFTER: u32 = 3;
 const VOTE_FOR_REBUILD: Option<ReplicaId> = Some(ReplicaRecord::VOTE_FOR_REBUILD);
 
 /// What is known of this replica's disk.

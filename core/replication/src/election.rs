@@ -6,15 +6,12 @@
 
 use tallyport_model::ReplicaId;
 
-use crate::{api::Tuning, context::Context, raft::Role};
-
-/// Undecided elections that are retried quickly, before settling to the usual pace, which a slow
-/// disk or network may need. A pre-vote disturbs nobody, and so uses up none.
-const QUICK_RETRIES: u8 = 4;
-/// The first follower waits this much beyond the shortest timeout, by when the others will grant votes.
-const TICKS_BEFORE_CAMPAIGN: usize = 2;
-/// The followers of a leader that is gone campaign this many ticks apart.
-const TICKS_BETWEEN_CAMPAIGNS: usize = 3;
+use crate::{
+    api::Tuning,
+    context::Context,
+    limits::election::{QUICK_RETRIES, TICKS_BEFORE_CAMPAIGN, TICKS_BETWEEN_CAMPAIGNS},
+    raft::Role,
+};
 
 pub(crate) struct ElectionTimer {
     /// Ticks of silence before the next campaign.

@@ -34,6 +34,7 @@ use crate::{
     incarnation::Incarnations,
     leader::{Leadership, peer::Peer},
     leader_transfer::LeaderTransfer,
+    limits::group::IDLE_AFTER,
     log_retention::LogRetention,
     membership::MembershipTarget,
     memory::MemoryLimit,
@@ -43,9 +44,6 @@ use crate::{
     snapshot::{pacing::SnapshotPacing, receiver::SnapshotReceiver},
     write::{LogWriter, WriteId},
 };
-
-/// A group whose log has not grown for this long may be [idle](Group::is_idle).
-const IDLE_AFTER: Duration = Duration::from_millis(300);
 
 /// One replica of a Raft group. Give it its inputs, then a [`turn`](Group::turn), then take its
 /// [`effects`](Group::effects).

@@ -28,10 +28,7 @@ use tallyport_model::{
     replication::{Body, KnownIncarnations},
 };
 
-use crate::context::Context;
-
-/// With this many numbers known, those of replicas that are no longer members are forgotten.
-const MAX_KNOWN: usize = 32;
+use crate::{context::Context, limits::incarnation::MAX_KNOWN};
 
 #[derive(Default)]
 pub(crate) struct Incarnations {

@@ -16,10 +16,10 @@ use tallyport_model::{
 };
 
 use self::{peer::Peer, proposals::Proposals, read_index::ReadIndex};
-use crate::{api::Effect, context::Context, quorum::Votes, raft::Progress};
-
-/// After this many heartbeats without a commit, the group counts as stalled.
-const STALLED_HEARTBEATS: u32 = 3;
+use crate::{
+    api::Effect, context::Context, limits::leader::STALLED_HEARTBEATS, quorum::Votes,
+    raft::Progress,
+};
 
 pub(crate) struct Leadership {
     term: u64,

@@ -15,17 +15,9 @@ use tallyport_model::{
 use crate::{
     context::Context,
     leader::{Leadership, peer::Peer},
+    limits::leader_transfer::{MAX_DOUBLINGS, PIN_PATIENCE, RETURN_TURNS, TURNS_PER_SETTLE},
     slow_nodes::SlowNodes,
 };
-
-/// The wait between attempts to transfer to the preferred replica doubles this many times.
-const MAX_DOUBLINGS: u32 = 6;
-/// A node that is fit again gets its leaderships back in this many turns. Being prime, it shares no
-/// pattern with the way that groups are dealt out.
-const RETURN_TURNS: u32 = 17;
-const TURNS_PER_SETTLE: u32 = 4;
-/// How long a transfer that is only for balance waits for clients' pinned snapshots, which it would lose.
-const PIN_PATIENCE: Duration = Duration::from_secs(30);
 
 /// The facts about this node and its peers that may call for a transfer.
 #[derive(Clone, Copy)]
@@ -59,6 +51,8 @@ pub(crate) struct LeaderTransfer {
     attempts: u32,
     /// The target and the time of the last attempt to transfer to any replica.
     last_attempt: Option<(ReplicaId, Instant)>,
+    /// How long that attempt's last entry took to reach any follower and be answered, up to an election timeout.
+    round_trip: Duration,
     /// The end of the log when this leader last gave an attempt up.
     abandoned_at: Option<u64>,
 
@@ -145,7 +139,13 @@ impl LeaderTransfer {
     ) -> bool {
         // Proposals wait during a transfer, so a transfer that is not working must not go on.
         let since_attempt = self.last_attempt.map_or(Duration::MAX, |(_, at)| ctx.age - at);
-        if ctx.raft.transferee.is_some() && since_attempt > 2 * ctx.heartbeat_interval() {
+        // mutant: late_leader_stays_patient
+        if ctx.raft.transferee.is_some()
+            && leadership.followers(ctx).all(|(_, it)| it.matched < ctx.last_index())
+        {
+            self.round_trip = since_attempt.min(ctx.min_election_timeout());
+        }
+        if ctx.raft.transferee.is_some() && since_attempt > self.patience(ctx) {
             coverage::reached("replication: leader transfer given up");
             ctx.raft.transferee = None;
             self.abandoned_at = Some(ctx.last_index());
@@ -175,7 +175,14 @@ impl LeaderTransfer {
         let is_preferred = Some(transferee) == self.preferred;
         self.attempts = (self.attempts + u32::from(is_preferred)).min(MAX_DOUBLINGS);
         self.last_attempt = Some((transferee, ctx.age));
+        self.round_trip = Duration::ZERO;
         Some(transferee)
+    }
+
+    /// How long an attempt may take. It needs a round trip for the last entry and one for the invitation,
+    /// and those are longest at the weak leader that most needs to hand over.
+    fn patience(&self, ctx: &Context) -> Duration {
+        2 * (ctx.heartbeat_interval() + self.round_trip)
     }
 
     /// How long the transferee may take to warm up, or `None` if this leader is too unwell to wait.
@@ -216,7 +223,7 @@ impl LeaderTransfer {
         since_attempt: Duration,
     ) -> Option<ReplicaId> {
         // Half the time or more goes to serving, whatever the transferees do.
-        if since_attempt <= 5 * ctx.heartbeat_interval()
+        if since_attempt <= 2 * self.patience(ctx) + ctx.heartbeat_interval()
             || ctx.raft.has_pending_change() && !self.declines_to_lead(ctx)
         {
             return None;

@@ -38,6 +38,7 @@ mod group;
 mod incarnation;
 mod leader;
 mod leader_transfer;
+mod limits;
 mod log;
 mod log_retention;
 mod membership;

@@ -6,13 +6,13 @@ use std::{collections::VecDeque, mem};
 use tallyport_model::{
     consistency::Consistency,
     disk::{Entry, EntryKind, Position},
-    verify,
+    prefetch_next, verify,
 };
+
+use crate::limits::log::SENT_BYTES;
 
 /// Where a new group's log starts. It is past a blank replica's, so those always take a snapshot.
 pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
-/// About what an entry takes in an append, besides its body.
-const SENT_BYTES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Log {
@@ -183,6 +183,12 @@ impl Log {
     pub fn may_change_members_after(&self, index: u64) -> bool {
         let is_rows = |index| self.entry(index).is_some_and(|it| it.kind == EntryKind::Rows);
         !(index + 1..=self.committed).all(is_rows)
+    }
+
+    /// Starts to fetch the place of the next entry, which is nearly always just after the last.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        self.tail.back().into_iter().for_each(prefetch_next);
     }
 
     /// Replaces every entry from this one's index on.

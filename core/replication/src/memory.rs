@@ -6,11 +6,7 @@
 //! them. Once it is spent, every replica is *constrained*: it keeps only its even share, and takes
 //! no large append until the disk has caught up.
 
-use crate::{apply::Applier, context::Context, write::LogWriter};
-
-/// A constrained replica still takes appends of this size, so that bulk writes to other shards do
-/// not hold up its own small ones.
-const LEAST_SHARE: usize = 64 << 10;
+use crate::{apply::Applier, context::Context, limits::memory::LEAST_SHARE, write::LogWriter};
 
 #[derive(Default)]
 pub(crate) struct MemoryLimit {

@@ -2,8 +2,7 @@
 
 use tallyport_model::{ReplicaId, disk::Membership};
 
-/// Far more than any group needs; it only bounds what a peer can claim.
-const MAX_MEMBERS: usize = 64;
+use crate::limits::quorum::MAX_MEMBERS;
 
 /// Whether those who `agree` are a majority of the voters, and of the outgoing ones if any.
 #[inline]

@@ -12,10 +12,7 @@ use std::time::Duration;
 
 use tallyport_model::{Instant, NodeId, ReplicaId};
 
-use crate::context::Context;
-
-/// How long a slow leader has to transfer its leadership, which loses no work, before it is deposed.
-const DEPOSE_DELAY: Duration = Duration::from_millis(1500);
+use crate::{context::Context, limits::slow_nodes::DEPOSE_DELAY};
 
 #[derive(Default)]
 pub(crate) struct SlowNodes {

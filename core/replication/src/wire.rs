@@ -3,15 +3,13 @@
 use tallyport_model::{
     ReplicaId,
     disk::{Entry, Position},
-    replication::{Body, Message, TERMS_PER_GENERATION},
+    replication::{Body, Message},
 };
 
-use crate::quorum;
-
-/// No real index gets this far, and arithmetic below it cannot overflow.
-const MAX_INDEX: u64 = 1 << 60;
-/// Likewise for terms. In the last generation, a trusted disk may leap just past the middle.
-const MAX_TERM: u64 = u64::MAX - TERMS_PER_GENERATION / 4;
+use crate::{
+    limits::wire::{MAX_INDEX, MAX_TERM},
+    quorum,
+};
 
 /// Whether a correct peer could have sent this message.
 #[inline]

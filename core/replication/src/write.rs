@@ -14,10 +14,7 @@ use tallyport_model::{
     verify,
 };
 
-use crate::{api::Effect, context::Context};
-
-/// Messages that may wait for the disk. Beyond this new ones are lost, as a network might lose them.
-const MAX_HELD: usize = 256;
+use crate::{api::Effect, context::Context, limits::write::MAX_HELD};
 
 /// Numbers a replica's writes from 1. The default comes before them all, and is always durable.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -5,3 +5,4 @@ pub mod pin;
 pub mod pinned_read;
 pub mod restore;
 mod standby;
+pub mod target;

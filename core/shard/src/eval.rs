@@ -3,6 +3,7 @@
 //! Evaluation works on overlays and takes no locks. It changes nothing until it is committed.
 
 pub mod basic;
+pub mod bounds;
 mod edit;
 pub mod ordered;
 pub mod plan;

@@ -40,21 +40,20 @@ use tallyport_model::{
     wall_time::{DISPUTE, MAX_AGE},
 };
 
-pub use self::record::{Effects, Origin, Writes};
+pub use self::record::Origin;
 use self::{
     backups::Backups, epochs::Epochs, gc::Gc, leases::Leases, pages::Pages, queries::Queries,
     record::Shortcuts,
 };
-use crate::{context::Context, outbox::Outbox, row_keys};
+use crate::{
+    context::Context,
+    limits::history::{MAX_SPELLS, REDATE_INTERVAL},
+    outbox::Outbox,
+    row_keys,
+};
 
 /// The date of what happens while nothing bounds the wall time. It is the year 9999.
 const UNDATED: UnixMillis = 253_370_764_800_000;
-/// How often a leader looks whether clocks agree, while its history has a date that is yet to come.
-/// A new leader waits as long, so that it goes by clocks that were read after its election.
-const REDATE_INTERVAL: Duration = Duration::from_millis(600);
-
-/// A start by time may be too early if it falls just after a spell that is older than so many others.
-const MAX_SPELLS: usize = 64;
 
 /// The latest that the wall time can be now, for a date from which on history is whole.
 fn latest_date(clock: &Clock) -> UnixMillis {

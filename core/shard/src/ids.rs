@@ -56,7 +56,7 @@ pub enum LoadFor {
     /// The query about history at this index.
     HistoryQuery(u32),
     HistoryGc,
-    Split(crate::split::SplitLoad),
+    Split(crate::ids::SplitLoad),
 }
 
 /// The index of a load among those that one cache has in flight.
@@ -66,3 +66,12 @@ pub struct CacheLoad(pub u32);
 /// A key's entry in the cache. It is good for as long as the key is pinned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct KeyId(pub u32);
+
+/// What a load is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum SplitLoad {
+    /// The session with this count.
+    Transfer(u64),
+    /// The sweep after the cut that made so many shards.
+    Sweep(u16),
+}

@@ -161,6 +161,7 @@ impl Leader {
         clock.observe(txn_records.start());
         let highest_commit = txn_records.marks().highest_commit;
         cache.census = Census::after(highest_commit, Some(clocks::latest_passed(clock)));
+        cache.census.note_seen(Some(tallyport_model::step::UnixMillis::MIN), clock.reading());
         let mut leader = Leader {
             node: None,
             range: SlotRange::ALL,
@@ -539,6 +540,11 @@ impl Leader {
     /// Whether this attempt is waiting here for anything but a lock, and has yet to run.
     pub fn is_loading_for(&self, attempt: Attempt) -> bool {
         self.jobs.wait_of(attempt).is_some() || self.held.has_write(attempt)
+    }
+
+    /// The attempts that have an intent here, in no particular order.
+    pub fn open_attempts(&self) -> impl Iterator<Item = Attempt> {
+        self.intents.iter().map(|(&attempt, _)| attempt)
     }
 
     /// Describes the leader for metrics. It takes time in proportion to the open intents.

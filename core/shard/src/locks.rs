@@ -21,6 +21,7 @@
 //! one that it looks at. A key with thousands of them therefore costs no more for each request than
 //! a key with ten.
 
+mod access;
 mod contention_rate;
 pub mod escrow;
 mod light;
@@ -46,7 +47,7 @@ pub use self::{
     lock::{Delegation, Lock},
     members::Members,
     mode::Mode,
-    requests::{MAX_FIELD_LOCKS, add_receipt_request, add_requests, only_adds},
+    requests::{add_receipt_request, add_requests, only_adds},
 };
 use self::{escrow::Escrow, light::LightHolds, members::Claim};
 use crate::{Tuning, ids::KeyId};
@@ -78,6 +79,8 @@ pub struct LockRequest {
     /// Set once it has been found to depend on how pending adds end. Younger adds must then queue
     /// behind it, so that the counter's range can narrow.
     pub needs_exact_value: bool,
+    /// Whether one of its steps is a guard or a watch.
+    pub is_guarded: bool,
     /// What its steps may do to a collection whose [members] they lock.
     pub claim: Claim,
 }
@@ -85,7 +88,15 @@ pub struct LockRequest {
 impl LockRequest {
     #[inline]
     pub fn new(lock: LockId, mode: Mode) -> LockRequest {
-        LockRequest { lock, mode, escrow: None, needs_exact_value: false, claim: Claim::default() }
+        let (needs_exact_value, is_guarded) = (false, false);
+        LockRequest {
+            lock,
+            mode,
+            escrow: None,
+            needs_exact_value,
+            is_guarded,
+            claim: Claim::default(),
+        }
     }
 
     /// Whether its steps could share their counter if they did not return its value. The anchor
@@ -168,6 +179,7 @@ impl LockWaiter {
 #[derive(Debug, Clone, Copy)]
 pub struct LockHolder {
     pub owner: Owner,
+    pub anchor: Slot,
     pub status: HolderStatus,
     /// Whether an earlier leader granted its locks.
     pub is_inherited: bool,
@@ -213,6 +225,12 @@ impl LockTable {
             wound_timers: BTreeSet::new(),
             grace: Grace { ordinary: tuning.wound_grace, delegated: tuning.delegation_grace },
         }
+    }
+
+    /// Starts to fetch what says whether the key is free.
+    #[inline(always)]
+    pub fn prefetch(&self, key: KeyId) {
+        self.light.prefetch(key);
     }
 
     /// The lock, unless its key is free or has only light holds. So it shows every waiter, and every holder

@@ -14,7 +14,6 @@
 mod examine;
 mod handovers;
 mod later_writes;
-mod member_clauses;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,23 +23,22 @@ use std::{
 use tallyport_model::{
     Address, Blob, GroupId, HashMap, HashSet, Slot, SlotMap, Timestamp,
     codec::{self, Malformed},
-    protocol::Attempt,
+    protocol::{Attempt, Commit},
     quorum_recovery::{
         AttemptState, Audit, AuditRequest, Finding, PartState, TxnOutcome, TxnSummary,
+        clauses::{MAX_WRITES, abridge, as_clause, show},
     },
     rows::{Change, Changes, Row},
     split::Session,
-    step::{Op, Step},
+    step::{LateWrites, Op, Step},
     stored::StoredCommit,
 };
 
-use self::{
-    later_writes::{LaterWrites, Lifetime},
-    member_clauses::member_clause,
-};
+use self::later_writes::{LaterWrites, Lifetime};
 use crate::{
     Leader,
     ids::BatchId,
+    limits::loss_scan::MAX_FINDINGS,
     row_keys::{self, RecordRow, Space},
     split::{Ownership, child, cut_in},
     txn::{
@@ -48,12 +46,6 @@ use crate::{
         records::{Marks, Record},
     },
 };
-
-/// Beyond this many findings on one shard, the rest are only counted.
-const MAX_FINDINGS: usize = 5000;
-/// A finding describes this many writes, and shows this much of each key and value.
-const MAX_WRITES: usize = 16;
-const MAX_SHOWN_BYTES: usize = 128;
 
 /// All that a leader had decided or been told at one moment. Its log may not show that yet.
 /// It waits for the loose keys of batches too, since it cannot yet be said whether they will be dropped.
@@ -126,6 +118,8 @@ struct Intent {
     id: Option<Blob>,
     coordinator: Address,
     lifetime: Lifetime,
+    /// Those of its commit, once the log has shown that.
+    late: Option<Box<LateWrites>>,
 }
 
 /// A key or a receipt that an entry wrote, and its new version unless it was deleted.
@@ -285,6 +279,7 @@ impl LogScan {
         let mut stood = HashMap::default();
         // Whether the next intent to be deleted goes to a child, and so has not ended.
         let mut is_carried = false;
+        let mut late_writes = HashMap::default();
         for change in Changes::decode(entry) {
             let change = change?;
             let (row, value) = match change {
@@ -311,6 +306,10 @@ impl LogScan {
                 }
                 (RecordRow::Marks, Some(value)) if self.covers_from.is_none() => {
                     self.covers_from = Some(codec::decode::<Marks>(value)?.highest_commit);
+                }
+                (RecordRow::FoundCommit(attempt), Some(value)) => {
+                    late_writes
+                        .insert(attempt, Commit::from(codec::decode::<StoredCommit>(value)?).late);
                 }
                 (RecordRow::Emptied(attempt), Some(_)) => _ = stood.insert(attempt, written.len()),
                 (RecordRow::Intent(attempt), Some(value)) => {
@@ -364,7 +363,8 @@ impl LogScan {
             }
         }
         for (attempt, marked, unmarked) in resolved {
-            if let Some(intent) = self.logged_intents.remove(&attempt) {
+            if let Some(mut intent) = self.logged_intents.remove(&attempt) {
+                intent.late = late_writes.remove(&attempt).flatten();
                 let own = marked.as_deref().unwrap_or_else(|| &written[unmarked]);
                 self.examine_resolved(attempt, &intent, own, request);
                 self.keep_if_denied(attempt, intent);
@@ -574,6 +574,7 @@ impl LogScan {
             id,
             coordinator: coordinator.into(),
             lifetime: Lifetime::default(),
+            late: None,
         })
     }
 }
@@ -599,13 +600,17 @@ impl Intent {
     }
 
     fn describe(&self, attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Finding {
+        let writes = || self.steps.iter().filter(|step| step.op.writes());
+        let loans = writes().take(MAX_WRITES).enumerate().filter(|it| it.1.loan().is_some());
         Finding {
             first_start: Some(self.first_start),
             id: self.id.as_deref().map(show),
             // Only the ID's own shard has looked for a receipt. Another cannot even tell if there is an ID.
             // mutant: recover_denies_unseen_send
             may_be_resend: self.id.is_none(),
-            writes: abridge(self.steps.iter().filter(|step| step.op.writes()).map(as_clause)),
+            writes: abridge(writes().map(as_clause)),
+            loans: loans.map(|(place, step)| (place, step.key.clone())).collect(),
+            late: self.late.clone(),
             ..bare_finding(attempt, rebuilt, state)
         }
     }
@@ -633,6 +638,8 @@ fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Fi
         rebuilt,
         id: None,
         writes: Vec::new(),
+        loans: BTreeMap::new(),
+        late: None,
         maybe_repeated: BTreeSet::new(),
         may_be_resend: false,
         state,
@@ -668,38 +675,4 @@ fn decode_page(mut page: &[u8]) -> Result<Vec<(Attempt, Option<Record>)>, Malfor
         lines.push(codec::take(&mut page)?);
     }
     Ok(lines)
-}
-
-/// A write as a `TXN` clause, or as `WRITE key` if `TXN` has no clause for it.
-fn as_clause(step: &Step) -> String {
-    let (verb, operand) = match &step.op {
-        Op::Set { value, .. } => ("SET", format!(" {}", show(value))),
-        Op::Add { amount, .. } => ("ADD", format!(" {amount}")),
-        Op::Delete { .. } => ("DEL", String::new()),
-        op if let Some((verb, operands)) = member_clause(op) => {
-            (verb, operands.iter().map(|word| format!(" {}", show(word))).collect())
-        }
-        _ => return format!("WRITE {}", show(&step.key)),
-    };
-    match step.op.field() {
-        Some(field) => format!("H{verb} {} {}{operand}", show(&step.key), show(field)),
-        None => format!("{verb} {}{operand}", show(&step.key)),
-    }
-}
-
-/// Bytes as one printable word, quoted if that is needed.
-fn show(bytes: &[u8]) -> String {
-    let shown = bytes[..bytes.len().min(MAX_SHOWN_BYTES)].escape_ascii();
-    match bytes {
-        _ if bytes.len() > MAX_SHOWN_BYTES => format!("\"{shown}\"..."),
-        _ if bytes.is_empty() || !bytes.iter().all(u8::is_ascii_graphic) => format!("\"{shown}\""),
-        _ => shown.to_string(),
-    }
-}
-
-fn abridge(mut writes: impl Iterator<Item = String>) -> Vec<String> {
-    let mut shown: Vec<_> = writes.by_ref().take(MAX_WRITES).collect();
-    let others = writes.count();
-    shown.extend((others > 0).then(|| format!("and {others} more")));
-    shown
 }

@@ -11,4 +11,5 @@ pub mod fields;
 pub mod header;
 pub mod key;
 pub mod overlay;
+mod staircase;
 pub mod undo_log;

@@ -19,9 +19,8 @@ use tallyport_model::{
 use crate::{
     Effect,
     ids::{BatchId, RoundId},
+    limits::outbox::MAX_SPARE_BUFFERS,
 };
-
-const MAX_SPARE_BUFFERS: usize = 4;
 
 /// An owned message and its receiver. Those that every trade needs are written as views instead.
 pub enum Letter {

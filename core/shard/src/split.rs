@@ -36,8 +36,6 @@ use tallyport_model::{
     split::{Handover, Message},
 };
 
-pub use self::count::Tally;
-pub(crate) use self::handover::ledger_rows;
 use self::{copy::Transfer, load_sample::LoadSample};
 use crate::{ids::BatchId, outbox::Letter};
 
@@ -109,15 +107,6 @@ pub fn keeps_rows_of(child: GroupId, row: &dyn Fn(&[u8]) -> Option<Blob>) -> boo
         Some(&(latest, _)) if latest == child => row(crate::row_keys::FROZEN).is_some(),
         latest => latest.is_none_or(|&(it, _)| it < child),
     })
-}
-
-/// What a load is for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum SplitLoad {
-    /// The session with this count.
-    Transfer(u64),
-    /// The sweep after the cut that made so many shards.
-    Sweep(u16),
 }
 
 /// A leader's state for splits.

@@ -17,15 +17,12 @@ use crate::{
     Effect, Tuning,
     backup::restore::Restoration,
     ids::{BatchId, LoadFor, LoadId},
-    limits::old_versions::OldVersions,
+    limits::{old_versions::OldVersions, transferee_warm_up::PAGES_PER_ENTRY},
     mvcc::cache::{self, Cache},
     outbox::Outbox,
     row_keys::{self, RecordRow},
     txn::records::{Marks, TxnRecords},
 };
-
-/// Reading a busy shard's pages takes milliseconds, so it is spread over the entries that follow.
-const PAGES_PER_ENTRY: usize = 8;
 
 /// A follower's copy of a leader's memory, which [`Leader::succeed`](crate::Leader::succeed) takes over.
 pub struct Standby {

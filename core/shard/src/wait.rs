@@ -29,6 +29,8 @@ pub enum Wait {
     Expiry,
     /// The command for which one of its keys is reserved.
     Reservation,
+    /// News of the intents with which it shares a collection.
+    Precedents,
 }
 
 impl Wait {
@@ -50,7 +52,8 @@ impl Wait {
             | Wait::Log
             | Wait::Gate
             | Wait::Expiry
-            | Wait::Reservation => None,
+            | Wait::Reservation
+            | Wait::Precedents => None,
         }
     }
 }

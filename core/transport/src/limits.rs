@@ -100,6 +100,8 @@ pub(crate) const PROBATION: (Duration, Duration) = (Duration::from_secs(1), Dura
 /// A link is dead after this much silence, plus its round trip's timeout up to the second figure.
 pub(crate) const SILENCE: (Duration, Duration) =
     (Duration::from_millis(1750), Duration::from_millis(750));
+/// The answer that ends an outage is timed with it. Probes alone take this long to average that away.
+pub(crate) const OUTAGE_MEMORY: Duration = Duration::from_secs(10);
 /// The round trip of a link that has yet to be timed.
 pub(crate) const FIRST_ROUND_TRIP: Duration = Duration::from_millis(1);
 /// The least and the most time from one dial of a peer to the next.
@@ -129,6 +131,8 @@ pub(crate) const PAGE_LIFETIME: Duration = Duration::from_secs(3);
 pub(crate) const REPORTS: TokenBucket = TokenBucket::new(3, Duration::from_millis(500));
 /// News alone makes a link write at most this often.
 pub(crate) const NEWS_GAP: Duration = Duration::from_millis(50);
+/// How long the news that an extra link has been given up may take to reach every node.
+pub(crate) const NEWS_LAG: Duration = Duration::from_secs(1);
 /// A node holds the reports of at most this many nodes, and a report lists at most so many links of a kind.
 pub(crate) const MAX_REPORTERS: usize = 16_384;
 pub(crate) const MAX_REPORTED_LINKS: usize = 1024;
@@ -163,3 +167,11 @@ pub(crate) const GRACE_MEMORY: Duration = Duration::from_secs(3);
 /// The workers are not woken to hear of a shorter queue, unless there was a longer one within that time.
 pub(crate) const NOTABLE_QUEUE_MS: u16 = 2;
 pub(crate) const LATENESS_MEMORY: Duration = Duration::from_secs(10);
+
+// What these limits assume of each other.
+const _: () = {
+    assert!(DOUBTING_HOPS <= MAX_HOPS);
+    assert!(WINDOW_BYTES.0 <= WINDOW_BYTES.1);
+    assert!(LONGEST_RAFT_GAP.as_nanos() <= LONGEST_GAP.as_nanos());
+    assert!(PROGRESS_GAP.as_nanos() < DOUBT.as_nanos());
+};

@@ -10,8 +10,8 @@ use crate::{
     gauge::Gauge,
     lateness::Sample,
     limits::{
-        BROKEN_AFTER, CROSSED_DIALS, IDLE, LAPSE, NEVER, NEWS_GAP, PACKET_BYTES, PADDING_BYTES,
-        REDIAL_GAP, SAMPLE_LIFETIME, SILENCE,
+        BROKEN_AFTER, CROSSED_DIALS, IDLE, LAPSE, NEVER, NEWS_GAP, OUTAGE_MEMORY, PACKET_BYTES,
+        PADDING_BYTES, REDIAL_GAP, SAMPLE_LIFETIME, SILENCE,
     },
     news::News,
     packet::{Condition, Head, Item},
@@ -49,6 +49,8 @@ pub(crate) struct Link {
     pub is_bridge: bool,
     /// While maps may differ about it or its peer, until when it is used and reported for their sake.
     pub announced_until: Option<Instant>,
+    /// Until when other nodes may count on it, since it has been reported as an extra link.
+    pub counted_on_until: Instant,
     /// Until when a frame of this node's would like it to be dialled.
     pub wanted_until: Instant,
     pub queue: Queue,
@@ -61,6 +63,8 @@ pub(crate) struct Link {
     /// It was in doubt at the last chores.
     pub was_doubted: bool,
     doubted_at: Instant,
+    /// Until when its usual round trip may still show an outage that is over.
+    mended_until: Instant,
     /// A fixed link is trusted until it fails. Any other, and one that has failed, must be answered first.
     is_trusted: bool,
     /// Until it is served, an answer does not make the link trusted.
@@ -77,6 +81,7 @@ impl Link {
             is_fixed,
             is_bridge: false,
             announced_until: None,
+            counted_on_until: Instant(0),
             wanted_until: Instant(0),
             queue: Queue::default(),
             is_refused: false,
@@ -84,6 +89,7 @@ impl Link {
             is_broken: false,
             was_doubted: false,
             doubted_at: NEVER,
+            mended_until: Instant(0),
             is_trusted: is_fixed,
             probation: Probation::default(),
             state: State::Closed,
@@ -233,6 +239,14 @@ impl Link {
         gauge
     }
 
+    /// Whether it has lately mended, and is not late by its latest round trip.
+    pub fn has_recovered(&self, pace: &Pace, now: Instant) -> bool {
+        self.connection().filter(|_| now < self.mended_until).is_some_and(|it| {
+            let round_trip = it.echo.round_trip.latest().as_nanos() as u64;
+            !Gauge { round_trip, ..self.gauge(pace) }.is_late(pace, now)
+        })
+    }
+
     /// When it should next be written.
     pub fn due(&self, news: &News, pace: &Pace) -> Instant {
         let Some(Connection { echo, told, .. }) = self.connection() else { return NEVER };
@@ -299,6 +313,10 @@ impl Link {
             // mutant: grid_probation
             if let Some(began) = lapse {
                 self.probation.note_lapse(began, now);
+            }
+            if !self.is_trusted || self.heard_around.is_some() {
+                // mutant: grid_forgives_outage
+                self.mended_until = now + OUTAGE_MEMORY;
             }
             self.is_trusted = self.probation.is_served(now) && !head.is_shunned;
             self.redial.1 = REDIAL_GAP.0;

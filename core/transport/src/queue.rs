@@ -75,6 +75,7 @@ impl Lane {
         packet.extend_from_slice(&self.items[first..self.start]);
         if self.start > 0 && 2 * self.start >= self.items.len() {
             self.items.drain(..mem::take(&mut self.start));
+            assert_eq!(self.bytes == 0, self.items.is_empty(), "a lane miscounts its frames");
             self.items.shrink_to(PACKET_BYTES.max(2 * self.items.len()));
         }
     }
@@ -279,6 +280,7 @@ impl Queue {
         }
         self.has_raft &= self.control.bytes + self.small.bytes > 0;
         if self.bytes() == 0 {
+            assert!(self.large.is_empty() && self.written == 0, "a large frame is not counted");
             self.ready_at = None;
         }
     }

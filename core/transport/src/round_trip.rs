@@ -13,6 +13,7 @@ use crate::limits::{
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct RoundTrip {
     usual: Duration,
+    latest: Duration,
     deviation: Duration,
     /// The least of the last period and of this one. Both are the greatest duration until it is timed.
     least: [Duration; 2],
@@ -24,6 +25,7 @@ pub(crate) struct RoundTrip {
 impl RoundTrip {
     pub const UNKNOWN: RoundTrip = RoundTrip {
         usual: FIRST_ROUND_TRIP,
+        latest: FIRST_ROUND_TRIP,
         deviation: Duration::ZERO,
         least: [Duration::MAX; 2],
         reference: (Duration::ZERO, Instant(0), Duration::ZERO),
@@ -34,7 +36,7 @@ impl RoundTrip {
     pub fn learn(&mut self, sample: Duration, answered: usize, in_flight: usize, now: Instant) {
         let usual = if self.is_timed() { self.usual } else { sample };
         self.deviation = (self.deviation * 3 + usual.abs_diff(sample)) / 4;
-        self.usual = (usual * 3 + sample) / 4;
+        (self.usual, self.latest) = ((usual * 3 + sample) / 4, sample);
         self.least[1] = self.least[1].min(sample);
         if now - self.reference.1 >= CHANGE_SPAN {
             self.reference = (sample, now, sample.abs_diff(self.reference.0));
@@ -49,6 +51,10 @@ impl RoundTrip {
 
     pub fn usual(&self) -> Duration {
         self.usual
+    }
+
+    pub fn latest(&self) -> Duration {
+        self.latest
     }
 
     pub fn is_timed(&self) -> bool {

@@ -44,8 +44,8 @@
 | [guard-judges-expired-key](guard-judges-expired-key.md) | While an intent held up a key's expiry, a guard on that key could abort a transaction for good, and the transaction is now refused or waits instead. |
 | [last-timestamp](last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
 | [lease-ends-before-its-time](lease-ends-before-its-time.md) | A leader gave a script a later `TIME`, but counted its lifetimes from when the request came. |
-| [lifetime-counts-from-before-its-command](lifetime-counts-from-before-its-command.md) | A worker read the time before a long visit to one connection, and used it for a command that came during that visit. |
-| [long-script-refuses-timed-block](long-script-refuses-timed-block.md) | One long script gets a block of 30 short ones that call `TIME` refused, and that is still open. |
+| [lifetime-counts-from-before-its-command](lifetime-counts-from-before-its-command.md) | Workers in long turns told other nodes a time from before they were asked, and so outvoted a right clock. |
+| [long-script-refuses-timed-block](long-script-refuses-timed-block.md) | One long script got a block of 30 short ones that called `TIME` refused. |
 | [one-clock-two-nodes](one-clock-two-nodes.md) | Clocks were told apart by their nodes' addresses, so two nodes on one machine could be a majority, and each machine now has one vote. |
 | [one-zone-outvotes](one-zone-outvotes.md) | Containers that started while the other machines were down took their cluster for one on a laptop, and the shard map now tells them otherwise. |
 | [overtaken-expiry](overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
@@ -64,6 +64,7 @@
 | [time-runs-back-beside-slow-clock](time-runs-back-beside-slow-clock.md) | Two nodes told the earlier of their clocks, although that was the wrong one. |
 | [time-runs-back-in-txn](time-runs-back-in-txn.md) | Two scripts of one `TXN` were told two times, and the second could be the earlier. |
 | [time-runs-back-in-txn-clause](time-runs-back-in-txn-clause.md) | A script at its leader was not ordered with a field that a clause of its `TXN` wrote on another shard. |
+| [time-runs-back-on-delegated-counter](time-runs-back-on-delegated-counter.md) | Two transactions could get serial numbers in one order, and times in the other. |
 | [time-runs-back-on-clause-key](time-runs-back-on-clause-key.md) | A script's time was not ordered with the commits on the other shards of its `TXN`. |
 | [time-runs-back-under-gt](time-runs-back-under-gt.md) | A score that falls with the time was raised by a script that had an earlier time. |
 | [time-runs-back-under-id](time-runs-back-under-id.md) | A leader could tell a script a time up to a millisecond before that of the script before it. |
@@ -71,7 +72,7 @@
 | [time-runs-back-when-third-returns](time-runs-back-when-third-returns.md) | While one node was away, the other two told the time of a clock that was 1.5 seconds fast. |
 | [timed-adds-take-turns](timed-adds-take-turns.md) | This bug is open: an add in a script that calls `TIME` in its session conflicts with other adds if the script also trims its key, or claims its field. |
 | [timed-batch-is-refused](timed-batch-is-refused.md) | Each short run in a session was paced for the work of all the scripts before it in its block. |
-| [timed-block-collapses](timed-block-collapses.md) | This bug is open: a block that writes and calls `TIME` starts again whenever one of its keys is written meanwhile. |
+| [timed-block-collapses](timed-block-collapses.md) | A block that wrote and called `TIME` started again whenever one of its keys was written meanwhile. |
 | [timed-bucket-never-commits](timed-bucket-never-commits.md) | A lone script on an idle cluster ran again for two seconds, and got `OVERLOADED`. |
 | [timed-high-water-marks-conflict](timed-high-water-marks-conflict.md) | `ZADD GT` of the time on a shared member fell to a tenth of its rate. |
 | [timed-profiles-conflict](timed-profiles-conflict.md) | A field of over 4 KiB was checked by the version of its whole key, so players of one hash conflicted. |
@@ -85,7 +86,7 @@
 | [nameless-newcomers-outvote](nameless-newcomers-outvote.md) | Two containers that joined a lone node each had a vote until they named their kernel. |
 | [finalize-doubts-right-clocks](finalize-doubts-right-clocks.md) | Every node now names its kernel from its start, so this bug is gone. |
 | [read-sees-expired-key](read-sees-expired-key.md) | While an intent held up a key's expiry, reads still found that key, and they now wait for the intent. |
-| [expiry-seen-early](expiry-seen-early.md) | This bug is open for counts, pins and reads of over 64 steps, and is fixed for other reads: a read found a key expired, but missed writes that were made while that key was there. |
+| [expiry-seen-early](expiry-seen-early.md) | A read found a key expired, but missed writes that were made while that key was there. |
 | [small-errors](small-errors.md) | This bug is open: an error that is within the allowance for reading another clock misdates commits, and shortens or lengthens lifetimes. |
 | [time-runs-back-across-shards](time-runs-back-across-shards.md) | A blind write of a field was not ordered by its time, and nothing ordered the times of two nodes' clocks. |
 | [timed-slot-never-commits](timed-slot-never-commits.md) | Each try expected its field to be new, found that it was not, and then took a new time and so another field. |

@@ -1,6 +1,6 @@
-# One long script gets a block of timed scripts refused
+# One long script got a block of timed scripts refused
 
-This bug is open.
+The pace of a block's longest script held for all of its others.
 
 **Who found it.** An independent model's test of the fix for [blocks of many timed scripts](timed-batch-is-refused.md).
 
@@ -8,9 +8,9 @@ This bug is open.
 
 **The cause.** Read from the code: `Scripts::allowance` never falls, so once one script has raised it, every later run waits for a full turn. All the scripts run again at the later time, so their order does not help.
 
-**The fix.** There was no time for one. The allowance could fall whenever a script of the block has ended.
+**The fix.** The allowance falls again for every script but the one that raised it.
 
-**The test.** `long_script_refuses_timed_block` is expected to fail.
+**The test.** `long_script_refuses_timed_block`, and `the_scripts_of_a_txn_or_a_block_wait_for_time_only_if_they_are_long_themselves`.
 
 **Wrong guesses.** None.
 

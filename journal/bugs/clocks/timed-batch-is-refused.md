@@ -16,10 +16,10 @@ Each short run in a session was paced for the work of all the scripts before it 
 
 **The cost.** None is known.
 
+A `TXN` of 200 such scripts was still refused. It is one command, so all of its scripts ran again after each read, and that work had to be paced. Now it keeps the steps of each script that has ended, until it starts again. `tools/defects/timed_txn_is_refused.py` shows that.
+
 ## What is left
 
-A `TXN` of 200 such scripts is still refused, and the last release serves it. It is one command, so all of its scripts run again after each read, and that work must be paced. The cure is to ask for the reads of all its scripts at once, which has not been tried. `tools/defects/timed_txn_is_refused.py` is expected to fail.
-
-A block still takes two round trips for each script that reads. On one machine, 200 scripts took about 100 ms, against 10 ms in the last release. It is refused if the trips take two seconds. One long script has all the later runs of its block paced.
+A block still takes two round trips for each script that reads. On one machine, 200 scripts took about 100 ms, against 10 ms in the last release. It is refused if the trips take two seconds.
 
 In a session, the documented limit on work holds for the scripts of all shards together. So a block of these scripts ends at about 550, where the last release served 1,500.

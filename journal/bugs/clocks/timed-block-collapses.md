@@ -1,6 +1,6 @@
-# Blocks with `TIME` take turns on a busy key
+# Blocks with `TIME` took turns on a busy key
 
-This bug is open: a block that writes and calls `TIME` starts again whenever one of its keys is written meanwhile.
+A block that wrote and called `TIME` started again whenever one of its keys was written meanwhile.
 
 **Who found it.** An independent model's test of clients and of programs written for the last release.
 
@@ -8,8 +8,14 @@ This bug is open: a block that writes and calls `TIME` starts again whenever one
 
 **The cause.** It is the cost of [keeping the time in order](script-time-runs-back.md). The session takes the time, and checks the version of every key whose reply is returned, which in a block is every key. Only a script can be told the time by its leader.
 
-**Why it is open.** Without the check, `TIME` and `INCR` would give a later number with an earlier time, which is a wrong answer. The cure is a step by which a leader tells the time to a block on its shard. That is a new form in requests and in stored outcomes, and has not been tried.
+**The fix.** Without the check, `TIME` and `INCR` would give a later number with an earlier time. So the block's `TIME` becomes the script `return redis.call('TIME')`, with no keys. The coordinator sends it to the anchor as it does a script that borrows, and the anchor tells the time while all of the block's keys are held. If the anchor cannot, the session tells it as before.
 
-**The remedy.** Send `TIME` outside the block, or make the block one script whose keys have one hash tag.
+**The test.** `tools/defects/timed_block_collapses.py`, and `blocks_on_a_busy_key_are_told_the_time_in_order_with_one_request_each`.
 
-**The test.** `tools/defects/timed_block_collapses.py` is expected to fail.
+**Wrong guesses.** The cure was thought to need a new step, and so a new form of stored outcomes. A script's reply is such a form already.
+
+**The cost.** The anchor runs one short script for each such block.
+
+## What is left
+
+A block still takes turns if another of its commands must ask something first. Those are scripts, a second `TIME`, `PUBLISH`, and commands such as `RENAME`.

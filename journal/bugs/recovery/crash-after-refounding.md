@@ -17,3 +17,9 @@ and as often again while the new nodes join. Without the fix, 8 of the first 150
 **The wrong guess.** `a_founder_does_not_inherit_the_rows_of_an_earlier_replica` was taken to cover this case. It checked that the rows were wiped, and not that the group could go on afterwards.
 
 **The cost.** None.
+
+**The script's set-up came to fail often,** and it then said `skipped`. It needs the survivor to be in the middle of both shards' snapshots at once. But [copies of 64 MiB or more take turns](../../../docs/operate/placement.md#a-follower-that-cannot-keep-up), and a follower keeps its old rows until its turn.
+A probe showed both shards offered at 76 MiB. One copy began after 250 ms, and the other was still put off when the run ended, so the recovery found that shard's old keys. The product is right to do that.
+A copy of the script with one shard in place of two got through its set-up and passed three times out of three.
+The script keeps both shards instead, with as many writes and as much live data. It no longer overwrites its 300 keys, whose stale versions had doubled the offers, but one further key in each shard.
+Before that it skipped six times out of seven, and afterwards it passed six times out of six. With the bug `founder_voters` planted it fails five times out of nine, and the copy with one shard twice out of six. So it is still a race.

@@ -9,7 +9,7 @@
 **The cause.** The plan gives each commit to one shard, but `describe_attempt` took a commit for any shard as one for all.
 
 **The fix.** An attempt that has committed on one shard has committed on all, at the same timestamp. So `share_commits` gives a commit that was found for one shard to every other rebuilt shard whose audit lists an intent of that attempt, which saves that part. It never displaces a shard's own commit.
-The ID's shard is left out, since only its own commit has the receipt. Its writes without the receipt would be made again by a resend. That part is still [lost](trimmed-commit.md#what-is-left), and the listing no longer says otherwise, because it now asks the plan about each rebuilt shard's own commits.
+The ID's shard is left out, since only its own commit has the receipt. Its writes without the receipt would be made again by a resend. That part is still [lost](trimmed-commit.md#what-is-left), and the listing no longer says otherwise, because it now asks the plan about each rebuilt shard's own commits. There is [one later exception](../simulator/seeds-before-0-3-0.md#a-write-that-is-listed-as-not-applied-and-then-is), for an anchor that is given its record back.
 
 **The cost.** The plan can have one more commit for each listed intent. No format has changed.
 

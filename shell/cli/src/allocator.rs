@@ -3,6 +3,9 @@
 //! Both allocators give each thread an arena, whose free pages no other arena can use. Dozens of threads
 //! read long strings, so each arena would keep several, and together they would fill a small node.
 
+#[cfg(all(target_os = "linux", target_env = "gnu", target_pointer_width = "64"))]
+mod cpp;
+
 use std::{
     alloc::{GlobalAlloc, Layout},
     ffi::{CString, c_int, c_uint},
@@ -15,7 +18,7 @@ use tikv_jemallocator::Jemalloc;
 
 /// Allocations of this size or more share one arena. They are too few to contend for it.
 const LARGE_BYTES: usize = 128 << 10;
-/// The C library, which serves RocksDB, gets an arena for each so much memory.
+/// The C library, which serves Zstandard and the like, gets an arena for each so much memory.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 const MEMORY_PER_ARENA: ByteSize = ByteSize::mib(256);
 /// A node with this much memory can spare some for huge pages, and for keeping free pages longer.
@@ -23,7 +26,7 @@ const AMPLE_MEMORY: ByteSize = ByteSize::gib(1);
 const AMPLE_DECAY_MS: isize = 10_000;
 const NO_DECAY: isize = -1;
 
-/// For Rust alone. In place of `malloc` too, it deadlocks at start with a library that wraps the clock.
+/// For Rust, and for C++ on Linux. In place of `malloc` too, it deadlocks at start with a library that wraps the clock.
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 /// The flag that names the arena for large allocations, or 0 while there is none.
@@ -36,7 +39,7 @@ fn flags_for_large(layout: Layout) -> c_int {
 }
 
 // SAFETY: every block comes from jemalloc with its layout's size and alignment, and jemalloc frees or
-// resizes a block whichever arena it is in.
+// resizes a block whichever arena it is in. A block that is moved here is copied into a larger one.
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
@@ -60,6 +63,15 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         match size {
+            // jemalloc would first try to grow it in place, which takes locks and seldom succeeds.
+            ..LARGE_BYTES if size >= 2 * layout.size() => unsafe {
+                let moved = Jemalloc.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(block, layout.size());
+                    Jemalloc.dealloc(block, layout);
+                }
+                moved
+            },
             ..LARGE_BYTES => unsafe { Jemalloc.realloc(block, layout, size) },
             _ => unsafe {
                 tikv_jemalloc_sys::rallocx(block.cast(), size, flags_for_large(layout)).cast()
@@ -143,9 +155,23 @@ pub fn keep_free_pages(keeps: bool) {
                 && tikv_jemalloc_sys::mallctl(name.as_ptr(), none, none.cast(), wanted, size) == 0
         }
     };
-    if (0..arenas).filter(change).count() > 0 && !keeps {
-        release();
+    if (0..arenas).filter(change).count() > 0 {
+        run_background_thread(!keeps);
+        if !keeps {
+            release();
+        }
     }
+}
+
+/// With no pages to give back, jemalloc's thread sleeps without a deadline, and every run of pages that
+/// is freed then wakes it in vain.
+#[expect(unsafe_code, reason = "the allocators' safe wrappers lack these calls")]
+fn run_background_thread(mut runs: bool) {
+    let (name, none) = (c"background_thread", std::ptr::null_mut());
+    // SAFETY: the name is a C string, and this control takes one `bool`.
+    unsafe {
+        tikv_jemalloc_sys::mallctl(name.as_ptr(), none, none.cast(), (&raw mut runs).cast(), 1)
+    };
 }
 
 /// Gives all free pages back now.
@@ -154,7 +180,7 @@ pub fn release() {
     let (every_arena, none) = (c"arena.4096.purge", std::ptr::null_mut());
     // SAFETY: the name is a C string, and this control neither takes nor gives a value.
     unsafe { tikv_jemalloc_sys::mallctl(every_arena.as_ptr(), none, none.cast(), none, 0) };
-    // RocksDB's memory is the C library's. SAFETY: this may be called at any time.
+    // SAFETY: this may be called at any time.
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     unsafe {
         libc::malloc_trim(0)
@@ -215,6 +241,39 @@ mod tests {
         // The test's own thread had its arena before the limit was set.
         let heaps: std::collections::BTreeSet<_> = places.iter().map(|(_, heap)| heap).collect();
         assert!(heaps.len() <= 2, "{places:?}");
+    }
+
+    #[test]
+    fn a_block_that_grows_keeps_its_bytes_and_its_alignment() {
+        #[derive(Clone, Copy, PartialEq, Debug)]
+        #[repr(align(256))]
+        struct Aligned(usize);
+        let mut grown = Vec::new();
+        for number in 0..2000 {
+            grown.push(Aligned(number));
+            assert!(grown.as_ptr().is_aligned());
+        }
+        assert!(grown.into_iter().eq((0..2000).map(Aligned)));
+    }
+
+    #[test]
+    fn no_thread_is_woken_to_give_back_pages_that_are_kept() {
+        if !is_alone("no_thread_is_woken_to_give_back_pages_that_are_kept") {
+            return;
+        }
+        let runs = || {
+            let (name, mut runs, mut size) = (c"background_thread".as_ptr(), false, 1);
+            let (found, none) = ((&raw mut runs).cast(), std::ptr::null_mut());
+            // SAFETY: this control gives one `bool`.
+            assert_eq!(unsafe { tikv_jemalloc_sys::mallctl(name, found, &mut size, none, 0) }, 0);
+            runs
+        };
+        fit_to(AMPLE_MEMORY);
+        let after = |keeps| {
+            keep_free_pages(keeps);
+            runs()
+        };
+        assert_eq!([false, true, true, false].map(after), [true, false, false, true]);
     }
 
     #[test]

@@ -58,8 +58,21 @@ struct ClusterArgs {
     #[command(flatten)]
     host: Hosts,
     /// How many shards to copy at once. It counts for each node, if the nodes use the bucket themselves
-    #[arg(long, default_value = "4", value_parser = value_parser!(u8).range(1..))]
-    jobs: u8,
+    /// [default: 12, or 4 for a backup that passes through this command]
+    #[arg(long, value_parser = value_parser!(u8).range(1..))]
+    jobs: Option<u8>,
+}
+
+impl ClusterArgs {
+    /// A job mostly waits for round trips. A node's jobs give way to trades, and a restore meets none.
+    fn jobs(&self) -> u8 {
+        self.jobs.unwrap_or(12)
+    }
+
+    /// For a backup whose pages pass through the command, which leaves room for trades.
+    fn own_backup_jobs(&self) -> u8 {
+        self.jobs.unwrap_or(4)
+    }
 }
 
 /// The time up to which a standby has everything, and how long ago that is by this machine's clock.

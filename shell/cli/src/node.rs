@@ -68,6 +68,8 @@ pub struct Args {
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_THREADS))]
     threads: Option<u16>,
     /// Never pin workers to cores or let them poll, even when nothing else is using those cores
+    // It leaves idle cores idle. It is off since pinned workers that poll serve more. Turn it on where CPU time is
+    // billed, or to measure a worker's work. See journal/decisions/twice-the-trades.md.
     #[arg(long)]
     no_pinning: bool,
     /// The bound on caches and buffers [default: half of the machine's or the container's]
@@ -85,9 +87,8 @@ pub struct Args {
     /// About how long the node takes to check all of its data for damage, again and again. 0s turns that off
     #[arg(long, default_value = "7d", value_parser = values::duration)]
     scrub_period: Duration,
-    /// In a cluster of more than three, about how many packets a second to write to other nodes.
-    /// A higher rate makes requests quicker, if packets are cheap on your network
-    /// [default: from 7000 to 40000, as the network allows]
+    /// The most packets a second that the node's busy links write between them. A slow network gets
+    /// fewer by itself [default: 40000 for every six threads]
     #[arg(long, value_parser = clap::value_parser!(u32).range(2000..))]
     packet_rate: Option<u32>,
     /// Where the node notes how far --dir has been written: memory-backed, outside --dir, and kept
@@ -96,9 +97,13 @@ pub struct Args {
     run_dir: Option<PathBuf>,
     /// After a reboot or a move, run `tallyport trust-disk` on this node if it has to wait, which
     /// fences the absent nodes. If the disk was restored or copied, acknowledged writes can be lost
+    // It saves waiting for an operator. It is off since it can lose writes. Turn it on only where disks are
+    // never restored or copied. See journal/decisions/old-disks.md.
     #[arg(long)]
     prefer_availability: bool,
     /// Split shards only when `tallyport split` asks. Give this to every node
+    // It keeps the shards as they are. It is off since a cluster that grows needs more of them. Turn it on to
+    // compare runs, or to choose the moment of each split. See journal/decisions/splits.md.
     #[arg(long)]
     no_auto_split: bool,
     /// If only some of a cluster's nodes were moved or copied to new addresses, make them a cluster
@@ -108,25 +113,35 @@ pub struct Args {
     /// Start a cluster even if its files may have been copied at different moments.
     /// If they were, it holds parts of transactions, so coins can have been made or lost. Files that prove
     /// to be such copies are accepted only after a start that has refused them
+    // It saves what such copies hold. It is off since they may break every promise. Turn it on for one start,
+    // if there is no backup. See journal/decisions/seals.md.
     #[arg(long)]
     accept_partial_transactions: bool,
     /// How log lines are written, on standard error
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
     /// Refuse writes that have no ID, since a resend would repeat them
+    // With it, no write happens twice. It is off since ordinary Redis programs would be refused. Turn it on once
+    // every program sends IDs. See journal/decisions/client-protocol.md.
     #[arg(long)]
     require_ids: bool,
     /// Buckets or prefixes that the node may write backups to and restore from, with its own AWS_ variables.
     /// Without this, all of a backup's data passes through its command
+    // With it, backups and restores go as fast as the nodes together. It is empty since the nodes then need the
+    // bucket's credentials. Give it once the command is what limits them. See journal/decisions/sorted-layers.md.
     #[arg(long, value_name = "s3://BUCKET/PREFIX,...", value_parser = Allowed::parse, value_delimiter = ',')]
     allow_backups: Vec<Allowed>,
     /// This node's folder from `tallyport certs`. Every port then speaks TLS, and clients must log in
     #[arg(long, value_name = "DIR")]
     certs: Option<PathBuf>,
     /// Make clients show a certificate as well as a password
+    // With it, a stolen password is not enough. It is off since every client then needs a certificate. Turn it on
+    // once each has one. See journal/decisions/security.md.
     #[arg(long)]
     require_client_certs: bool,
     /// Allow listening beyond loopback, without --certs, so with nothing encrypted
+    // It saves making certificates. It is off since anybody who reaches a port could then do anything. Turn it on
+    // only on a network that is yours alone. See journal/decisions/security.md.
     #[arg(long)]
     insecure: bool,
 }

@@ -56,8 +56,8 @@ pub struct Config {
     pub copy_rate: u64,
     /// About how long the scrub takes to check all of the node's rows once. Zero turns it off.
     pub scrub_period: Duration,
-    /// About how many packets a second the node writes to its peers, if it has more than two.
-    /// With none, the rate follows what the network carries.
+    /// The most packets a second that the node's busy links write between them.
+    /// With none, each set of links keeps the transport's default.
     pub packet_rate: Option<u32>,
     /// Whether replicas take part after a short wait, even without evidence that the disk is
     /// current.

@@ -88,6 +88,20 @@ pub fn wall_time() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
+/// Reads a monotonic clock and the wall clock at one moment. A pause between the two would pass for a
+/// step of the wall clock, so they are then read again.
+#[inline]
+pub fn both_clocks(
+    now: impl Fn() -> tallyport_model::Instant,
+) -> (tallyport_model::Instant, Timestamp) {
+    loop {
+        let (before, wall) = (now(), wall_time());
+        if now() - before < Duration::from_millis(1) {
+            return (before, wall);
+        }
+    }
+}
+
 /// Where the system names no boot, all nodes give one name, which then says nothing.
 pub fn kernel() -> Kernel {
     xxh3_64(&std::fs::read(tallyport_storage::BOOT_ID).unwrap_or_default())

@@ -9,15 +9,10 @@ use std::{
 
 use tallyport_model::{Blob, GroupId, placement::HistoryId};
 
-pub(crate) const MIB: u64 = 1 << 20;
-
-const MEMORY_PER_FETCHER: usize = 96 << 20;
-const MEMORY_PER_HISTORY_READER: usize = 96 << 20;
-/// Three replicas apply each purchase, for up to a sixth of what it costs the workers.
-const WORKERS_PER_ENGINE_WRITER: u16 = 4;
-const DEFAULT_RESERVE: u64 = 1024 * MIB;
-/// The reserve holds this many write buffers: what has yet to be flushed, and one compaction.
-const BUFFERS_IN_RESERVE: u64 = 8;
+use crate::limits::config::{
+    BUFFERS_IN_RESERVE, DEFAULT_RESERVE, MEMORY_PER_FETCHER, MEMORY_PER_HISTORY_READER, MIB,
+    WORKERS_PER_ENGINE_WRITER,
+};
 
 /// Takes text, a line at a time.
 type Lines<'a> = &'a mut dyn FnMut(Arguments);

@@ -10,22 +10,17 @@ use std::{
     fs::{self, File},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use rustix::process::{Resource, getrlimit};
 
-use crate::{config::MIB, space::Space};
-
-/// A file that comes and goes between two scans is freed at once.
-const SCAN_INTERVAL: Duration = Duration::from_secs(1);
-const STEP_BYTES: u64 = 2 * MIB;
-const STEP_DELAY: Duration = Duration::from_millis(5);
-/// Steps grow if need be, so that all obsolete files are freed in about this many.
-const MAX_STEPS: u64 = 512;
-/// Files take at most this fraction of the process's descriptors. The oldest do without.
-const DESCRIPTORS_DIVISOR: u64 = 16;
+use crate::{
+    limits::delete_scheduler::{
+        DESCRIPTORS_DIVISOR, MAX_STEPS, SCAN_INTERVAL, STEP_BYTES, STEP_DELAY,
+    },
+    space::Space,
+};
 
 /// Runs until `stop`'s sender is dropped.
 pub(crate) fn run(dir: &Path, space: &Space, stop: &Receiver<()>) {

@@ -9,6 +9,7 @@ mod change;
 mod compaction;
 mod convert;
 mod cursor;
+pub(crate) mod debt;
 mod freed;
 pub mod keys;
 pub(crate) mod leaves;
@@ -29,7 +30,7 @@ use std::{
     path::Path,
     sync::{Arc, Mutex, atomic::AtomicU64},
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use rocksdb::{
@@ -50,17 +51,20 @@ pub(crate) use self::{
     writer::{Job, write},
 };
 use crate::{
-    Config, OpenError, config::Access, directory::Directory, error::DiskError, fs_util,
-    layout::ENGINE, space::Space,
+    Config, OpenError,
+    config::Access,
+    directory::Directory,
+    error::DiskError,
+    fs_util,
+    layout::ENGINE,
+    limits::{
+        engine::{FLUSH_RETRY_DELAY, STALL_POLL_INTERVAL, STALL_TIMEOUT},
+        options::LEVEL_ZERO_LIMIT,
+    },
+    space::Space,
 };
 
 const BOTTOM_LEVEL: i32 = 6;
-/// A flush that fails keeps RocksDB's flushing thread for a second, and RocksDB resumes only once
-/// that thread is idle. Retries that came any faster would keep it from ever resuming.
-const FLUSH_RETRY_DELAY: Duration = Duration::from_millis(2500);
-const STALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// A stalled write is tried again this often, since only a write learns that a flush has failed.
-const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(crate) struct Engine {
     db: DB,
@@ -276,7 +280,7 @@ impl Engine {
                 .ok()?
         };
         let most = Family::ALL.into_iter().filter_map(in_level_zero).max();
-        most.is_some_and(|files| 2 * files >= options::LEVEL_ZERO_LIMIT as u64)
+        most.is_some_and(|files| 2 * files >= LEVEL_ZERO_LIMIT as u64)
     }
 
     pub fn size(&self) -> u64 {
@@ -295,6 +299,7 @@ impl Engine {
 
     /// The space that the engine will soon take, with no further writes: for its next flush, and for
     /// a while for its next compaction of level 0, which is the one kind that cannot be done in steps.
+    /// What that has written already is not needed again.
     pub fn space_needed(&self) -> u64 {
         // Listing every table is too slow to do all the time.
         let tables = self.space.is_scarce().then(|| self.db.live_files().ok()).flatten();
@@ -313,7 +318,17 @@ impl Engine {
                 0
             }
         };
-        self.unflushed() + Family::ALL.into_iter().map(compaction).max().unwrap_or(0)
+        let compaction = Family::ALL.into_iter().map(compaction).max().unwrap_or(0);
+        let begun = tables.map_or(0, |tables| self.passing_bytes(&tables));
+        self.unflushed() + compaction.saturating_sub(begun)
+    }
+
+    /// The size of the tables that are not among the `live` ones. Compactions are writing those, or have
+    /// just replaced them, so as much will be free again.
+    fn passing_bytes(&self, live: &[rocksdb::LiveFile]) -> u64 {
+        let files = fs_util::list(self.db.path(), |name| name.ends_with(".sst"));
+        let all: u64 = files.iter().flatten().flat_map(std::fs::metadata).map(|it| it.len()).sum();
+        all.saturating_sub(live.iter().map(|table| table.size as u64).sum())
     }
 
     fn total(&self, property: impl rocksdb::CStrLike + Copy) -> u64 {

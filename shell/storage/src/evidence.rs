@@ -20,7 +20,6 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::Once,
-    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -33,6 +32,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     directory::node_of,
     fs_util::{checksummed, if_found, list, random, verified},
+    limits::evidence::ORPHAN_TTL,
 };
 
 const EXTENSION: &str = ".mark";
@@ -42,9 +42,6 @@ pub const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// The file begins with the [`LastSyncSeq`] and its checksum. The [`Owner`] follows.
 const HEADER_BYTES: usize = 32;
-/// How long a file is kept after its last use although its node's directory cannot be found. That
-/// may be on a volume which is not mounted at the moment, or in another container.
-const ORPHAN_TTL: Duration = Duration::from_secs(3600);
 
 /// The boot, the node and the directory for which a file was written.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -55,6 +52,9 @@ struct Owner {
     /// The cluster in which the directory last ran as that node, since the machine started.
     cluster: Option<ClusterId>,
 }
+
+#[cfg(test)]
+tallyport_golden::stored_types!(Owner);
 
 pub(crate) struct EvidenceFile {
     /// Locked, so that two processes never share it and no other node removes it.

@@ -4,27 +4,20 @@
 //! its next. So a node has only as many of these threads as it has memory for, and they wait while
 //! the workers have yet to take the large pages that they were given.
 
-use std::{
-    sync::{Condvar, Mutex},
-    time::Duration,
-};
+use std::sync::{Condvar, Mutex};
 
 use tallyport_model::{
     disk::{DiskCompletion, DiskEvent},
-    rows::{Query, Range},
+    rows::Query,
 };
 
 use crate::{
     Requester, Shared,
     engine::keys::HISTORY_PAGES,
+    limits::history_reader::{LARGE_BYTES, MAX_WAIT},
     queue::Queue,
     reader::{self, Job},
 };
-
-/// A smaller answer is not counted, so that ordinary pages never wait for a worker.
-const LARGE_BYTES: usize = Range::MAX_BYTES / 4;
-/// A worker that has stopped holds up each load for this long, and not for ever.
-const MAX_WAIT: Duration = Duration::from_millis(500);
 
 /// How many large answers the workers have yet to take.
 #[derive(Default)]

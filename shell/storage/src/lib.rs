@@ -12,6 +12,7 @@
 //! | prefetcher | `reader` | loads rows that no request is waiting for |
 //! | maintenance | `maintenance` | flushes the engine, trims the log and watches free space |
 //! | reclaimer | `engine::reclaim` | compacts deleted rows away |
+//! | pacer | `engine::debt` | says how far compaction is behind, and makes it give way to the log |
 //! | tidier | `engine::leaves::tidy` | divides and removes the leaves of collections |
 //! | scrubber | `engine::scrub` | reads every row now and then, to find damage early |
 //! | delete scheduler | `delete_scheduler` | frees obsolete files in small steps |
@@ -35,6 +36,7 @@ mod fs_util;
 mod history_reader;
 mod last_run;
 mod layout;
+mod limits;
 mod listing;
 mod log;
 mod maintenance;
@@ -251,6 +253,8 @@ impl Disk {
         }
         if !config.is_damaged {
             let stop = stop.clone();
+            let stop_pacing = stop.clone();
+            threads.spawn("pacer", move |shared| engine::debt::run(shared, &stop_pacing))?;
             threads.spawn("tidier", move |shared| {
                 let result = engine::leaves::tidy::run(&shared.engine, &stop);
                 result.unwrap_or_else(|error| shared.fail(error));
@@ -301,7 +305,8 @@ impl Disk {
 
     /// Queues a turn's requests. Its log writes share one sync, and its loads are handed over together.
     pub fn submit(&self, requests: impl IntoIterator<Item = DiskRequest>) {
-        let (mut writes, mut reads) = (Vec::new(), Vec::new());
+        let requests = requests.into_iter();
+        let (mut writes, mut reads) = (Vec::with_capacity(requests.size_hint().0), Vec::new());
         for request in requests {
             match request {
                 DiskRequest::Replica { group, replica, work: DiskOp::Load { load, query } }

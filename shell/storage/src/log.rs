@@ -14,7 +14,11 @@ mod spacing;
 mod stamp;
 mod writer;
 
-use std::{ops::RangeInclusive, sync::RwLock};
+use std::{
+    ops::RangeInclusive,
+    sync::{Mutex, RwLock},
+    time::Duration,
+};
 
 use prometheus_client::metrics::histogram::Histogram;
 use raft::eraftpb::{self, EntryType};
@@ -48,6 +52,28 @@ pub(crate) struct Log {
     pub beat: beat::Beat,
     /// The seconds that each write and its sync have taken.
     pub sync_durations: Histogram,
+    pub sync_delays: SyncDelays,
+}
+
+/// How much longer the latest writes have taken than their sizes explain, and their number.
+#[derive(Default)]
+pub(crate) struct SyncDelays(Mutex<(Duration, u32)>);
+
+impl SyncDelays {
+    /// Any idle device writes faster than this. So a load's large writes are no delay.
+    const BYTES_PER_MICRO: u64 = 200;
+
+    fn note(&self, bytes: u64, took: Duration) {
+        let delay = took.saturating_sub(Duration::from_micros(bytes / SyncDelays::BYTES_PER_MICRO));
+        let mut sum = self.0.lock().expect("not poisoned");
+        *sum = (sum.0 + delay, sum.1.saturating_add(1));
+    }
+
+    /// Their mean since this was last asked, if there have been any.
+    pub fn take_mean(&self) -> Option<Duration> {
+        let (time, count) = std::mem::take(&mut *self.0.lock().expect("not poisoned"));
+        time.checked_div(count)
+    }
 }
 
 /// A replica's hard state, and the range of entries that its log must hold.
@@ -102,8 +128,8 @@ impl Log {
     fn new(store: raft_engine::Engine<files::Files>) -> Log {
         // From 32 microseconds to 17 seconds.
         let ceilings = (5..25).map(|power| f64::from(1 << power) / 1e6);
-        let (purging, backlog, beat) = Default::default();
-        Log { store, purging, backlog, beat, sync_durations: Histogram::new(ceilings) }
+        let (purging, backlog, beat, sync_delays) = Default::default();
+        Log { store, purging, backlog, beat, sync_delays, sync_durations: Histogram::new(ceilings) }
     }
 
     /// Reads about `max_bytes` from the start of `range`, or nothing if that has been discarded.

@@ -7,24 +7,23 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::atomic::Ordering::Relaxed,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use tallyport_model::{
     GroupId, ReplicaId,
     disk::{Applied, DiskCompletion, DiskEvent, LogPressure},
-    sync_clock::Hearsay,
 };
 
-use crate::{Requester, Shared, error::DiskError, log::bound, set_aside, watermarks::Watermarks};
-
-const CHECK_INTERVAL: Duration = Hearsay::CHECK_INTERVAL;
-/// A discard makes the log's thread copy that group's whole index of entries. For all groups at once
-/// that takes tens of milliseconds, so they are asked in turn, over at most this long.
-const MAX_TRIM_SPREAD: Duration = Duration::from_secs(2);
-/// A node whose log is smaller than this has had no real work, and keeps no ballast.
-const MIN_LOG_BYTES_FOR_BALLAST: u64 = 1 << 20;
+use crate::{
+    Requester, Shared,
+    error::DiskError,
+    limits::maintenance::{CHECK_INTERVAL, MAX_TRIM_SPREAD, MIN_LOG_BYTES_FOR_BALLAST},
+    log::bound,
+    set_aside,
+    watermarks::Watermarks,
+};
 
 pub(crate) enum MaintenanceTask {
     /// Flush, and report that the snapshot which ends at this index is installed.

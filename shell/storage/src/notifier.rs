@@ -42,6 +42,7 @@ impl Notifier {
                 DiskEvent::Space { .. }
                 | DiskEvent::Reserve { .. }
                 | DiskEvent::Backlog { .. }
+                | DiskEvent::Debt(_)
                 | DiskEvent::Damaged { group: None, .. }
                 | DiskEvent::Failed { .. } => {
                     batches.iter_mut().for_each(|batch| batch.push(event.clone()));

@@ -8,9 +8,7 @@ use std::{fs::File, io, os::unix::fs::FileExt, path::Path, thread, time::Duratio
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use tallyport_model::health::Slowness;
 
-use crate::layout::IDENTITIES;
-
-const INTERVAL: Duration = Duration::from_secs(1);
+use crate::{layout::IDENTITIES, limits::read_probe::INTERVAL};
 
 /// Starts the thread that reads, which reads again whenever its answer has been taken. Nothing joins it,
 /// since a read may never return.

@@ -4,10 +4,7 @@ use std::ops::RangeInclusive;
 
 use tallyport_model::{GroupId, disk::DiskCompletion, rows::Query};
 
-use crate::{Requester, Shared, error::DiskError, queue::Queue};
-
-/// A worker takes in a batch's rows in one turn, which this keeps short.
-const JOBS_PER_BATCH: usize = 32;
+use crate::{Requester, Shared, error::DiskError, limits::reader::JOBS_PER_BATCH, queue::Queue};
 
 pub(crate) enum Job {
     Load { load: u64, query: Query },

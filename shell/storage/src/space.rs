@@ -14,21 +14,17 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
 };
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use tallyport_model::disk::DiskEvent;
 
-use crate::{Config, config::MIB, layout::BALLAST, notifier::Notifier};
-
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The ballast grows in steps of this size.
-const BALLAST_STEP: u64 = 64 * MIB;
-/// However fast the disk is written, it is checked each time that this fraction of the reserve is.
-const CHECK_DIVISOR: u64 = 32;
-/// Space is scarce below this many times the reserve.
-const SCARCE_RESERVES: u64 = 8;
+use crate::{
+    Config,
+    layout::BALLAST,
+    limits::space::{BALLAST_STEP, CHECK_DIVISOR, RETRY_DELAY, SCARCE_RESERVES},
+    notifier::Notifier,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Level {

@@ -12,11 +12,11 @@ use tallyport_model::{
 
 use crate::{
     Disk, Shared,
-    config::MIB,
     fs_util::{
         CHECKSUM_BYTES, checksummed, if_found, lengthen_durably, overwrite_durably, read_if_found,
         sync_directory, verified, write_durably,
     },
+    limits::sync_clock::{HEARSAY_BYTES, MIN_FREE_FOR_PADDING},
     space::Space,
 };
 
@@ -25,10 +25,6 @@ const UNCHECKED: &str = "UNCHECKED";
 const VERIFIED: &str = "VERIFIED";
 /// Each is synced before the other is written, so a power cut tears only one.
 const HEARSAY: [&str; 2] = ["HEARD", "HEARD.copy"];
-/// Each is padded to this length, which holds the counts of 2,000 nodes.
-const HEARSAY_BYTES: u64 = 32 << 10;
-/// They are not padded out of less free space than this, which a start or a delete may need.
-const MIN_FREE_FOR_PADDING: u64 = MIB;
 
 /// Takes the blocks that the hearsay may come to need, since the disk may be full by then. Padding is
 /// no format, and earlier releases never look at these files, so this needs no gate.

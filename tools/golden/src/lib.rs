@@ -6,7 +6,7 @@
 //!
 //! Whatever is stored or sent is also compared with `released.txt`, which has the last release's lines.
 //! None of those may change, and each new line needs a [gate](tallyport_model::version::Gate).
-//! That file is empty until 0.3.0 is released, since no earlier release can run beside this build.
+//! That file is empty while no release can run beside this build.
 //!
 //! | you have | what to do |
 //! |---|---|

@@ -12,6 +12,7 @@ use serde::{
         MapAccess, SeqAccess, VariantAccess, Visitor, value::Error,
     },
 };
+use tallyport_model::Split;
 
 /// One variant of one type.
 #[derive(PartialEq)]
@@ -33,6 +34,8 @@ struct Sampler {
     within: Route,
     /// How often a variant other than the first has been taken.
     turns: usize,
+    /// The next list is to have no item, since no sample of one would fit what precedes it.
+    skips_list: bool,
     known_enums: BTreeSet<&'static str>,
     routes_left: Vec<Route>,
     /// The value so far, in postcard's encoding and in words.
@@ -162,8 +165,9 @@ impl<'de> Deserializer<'de> for &mut Sampler {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        self.put("", 1usize);
-        self.fields(["[", "]"], 1, &[], visitor)
+        let count = usize::from(!std::mem::take(&mut self.skips_list));
+        self.put("", count);
+        self.fields(["[", "]"], count, &[], visitor)
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -174,6 +178,8 @@ impl<'de> Deserializer<'de> for &mut Sampler {
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, count: usize, v: V) -> Result<V::Value, Error> {
+        // This is a division of the slots, which checks its splits. A `Split` has a sample of its own.
+        self.skips_list = type_name::<V::Value>() == type_name::<(u16, Vec<Split>)>();
         self.fields(["(", ")"], count, &[], v)
     }
 

@@ -8,9 +8,11 @@ pub mod host;
 use std::sync::{Arc, Mutex};
 
 use tallyport_backup::{
-    Host, finish_now,
-    format::{Catalog, Manifest},
-    replay::{self, Room, Source},
+    Host, bases,
+    catalog::Catalog,
+    finish_now,
+    format::Manifest,
+    replay::{Room, Source},
     take::{self, Overtaken},
 };
 use tallyport_model::{
@@ -101,7 +103,7 @@ impl Backup {
         }
         let state = |at| {
             let sources =
-                finish_now(replay::sources(host, &catalog, Position::end_of(at), segments))?;
+                finish_now(bases::sources(host, &catalog, Position::end_of(at), segments))?;
             let mut entries = Vec::new();
             for source in &sources {
                 let room = Room::new(host, host.memory());

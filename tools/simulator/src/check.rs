@@ -410,10 +410,11 @@ impl<'a> Replay<'a> {
                 self.keys[&step.key].missed(field, at, self.calls[number].sent)
             };
             let missed = match timeline::parts(&step.op) {
-                None => missed(None),
-                // No member is named like this, so an append must follow just the writes of the whole key.
-                Some(parts) if parts.is_empty() => missed(Some(&"\0append".into())),
-                Some(parts) => parts.iter().find_map(|part| missed(Some(part))),
+                // Only a snapshot of some members may come before a write of others.
+                Some(parts) if !self.committed.contains_key(&number) => {
+                    parts.iter().find_map(|part| missed(Some(part)))
+                }
+                _ => missed(step.op.field()),
             };
             let missed = missed.map(|version| (version.call, version.at));
             ensure!(missed.is_none(), FreshReads, "call {number} at {at:?} missed call {missed:?}");

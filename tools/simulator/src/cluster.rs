@@ -19,7 +19,7 @@ use tallyport_model::{
     frame::{Frame, Stamp},
     last_run::RebootTicket,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Role, ShardMap},
-    protocol::{Refusal, ToCoordinator},
+    protocol::{Attempt, Refusal, ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
     rows::{Change, Changes},
     step::UnixMillis,
@@ -133,6 +133,10 @@ pub struct Cluster {
     serial: u64,
     /// Where each node that there ever was lives or lived.
     homes: BTreeMap<NodeId, usize>,
+    /// While this is set, it gets the most links that a relayed frame has crossed from each machine to each.
+    pub longest_ways: Option<BTreeMap<(usize, usize), u8>>,
+    /// When each attempt's first Prepare was sent.
+    pub first_prepares: BTreeMap<Attempt, Time>,
 }
 
 impl Cluster {
@@ -188,6 +192,8 @@ impl Cluster {
             stalled: Stalled::new(),
             serial: 0,
             homes: BTreeMap::new(),
+            longest_ways: None,
+            first_prepares: BTreeMap::new(),
             setup,
             machines,
             trace,
@@ -258,6 +264,12 @@ impl Cluster {
         let mut leaders = BTreeMap::new();
         leaders.extend(claims);
         leaders
+    }
+
+    /// The attempts that have an intent in a shard that this machine leads.
+    pub fn open_attempts(&self, index: usize, shard: GroupId) -> impl Iterator<Item = Attempt> {
+        let threads = self.machines[index].process.iter().flat_map(|process| &process.threads);
+        threads.flat_map(move |thread| thread.worker.open_attempts(shard))
     }
 
     /// Starts the machine's node, unless it runs already, is a spare, or has a disk that cannot sync.
@@ -651,6 +663,9 @@ impl Cluster {
             && self.unchecked_answers.is_none()
         {
             self.history.saw_message(message);
+            if let ToShard::Prepare { txn_meta, .. } = message {
+                self.first_prepares.entry(txn_meta.attempt).or_insert(self.now);
+            }
         }
         if let Message::Coordinator(ToCoordinator::Decided { attempt, result }) = &envelope.message
             && matches!(result, Err(Refusal::TooOld))

@@ -18,7 +18,7 @@ pub mod unseen_copies;
 use std::time::Duration;
 
 use tallyport_model::{
-    GroupId,
+    Debt, GroupId,
     disk::{DiskCondition, DiskEvent},
     placement::AdminRequest,
 };
@@ -154,9 +154,10 @@ impl Run {
                     by,
                     self.cluster.now + length * 2,
                 );
-                // A slow engine holds up the log's trimming too.
+                // A slow engine holds up the log's trimming too, and falls into debt.
                 if matches!(lane, Lane::Engine) && length.as_nanos().is_multiple_of(2) {
                     self.cluster.post_disk_event(victim, DiskEvent::Backlog { is_over: true });
+                    self.cluster.post_disk_event(victim, DiskEvent::Debt(Debt::MOST));
                     self.schedule(length * 2, Action::Repair(Repair::Backlog(victim)));
                 }
             }
@@ -218,6 +219,7 @@ impl Run {
             }
             Repair::Backlog(machine) => {
                 self.cluster.post_disk_event(machine, DiskEvent::Backlog { is_over: false });
+                self.cluster.post_disk_event(machine, DiskEvent::Debt(Debt::NONE));
             }
             Repair::FreeSpace(machine) => {
                 self.cluster.post_disk_event(machine, DiskEvent::Space { full: false });

@@ -95,7 +95,9 @@ fn forge_anything(node: &mut Node, choices: &mut Choices) {
             else {
                 return;
             };
-            let stamp = Stamp { clock, wall, pressure, users_edition, history, shards };
+            let [own, heard] = (wall as u16).to_le_bytes().map(tallyport_model::Debt);
+            let debts = tallyport_model::frame::Debts { own, heard };
+            let stamp = Stamp { clock, wall, pressure, users_edition, history, shards, debts };
             return node.deliver(Envelope { from, to, stamp, message }.to_frame());
         }
         2..4 => (group, node.specimens.forge(choices).map(Message::Replication)),

@@ -247,6 +247,7 @@ impl Process {
             DiskEvent::Space { .. }
             | DiskEvent::Reserve { .. }
             | DiskEvent::Backlog { .. }
+            | DiskEvent::Debt(_)
             | DiskEvent::Failed { .. } => None,
             DiskEvent::Damaged { group, .. } => group,
         };

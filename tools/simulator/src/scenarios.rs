@@ -65,6 +65,7 @@ fn unformed(nodes: usize, adjust: impl FnOnce(&mut Setup)) -> Run {
     let mut setup = Setup::draw(&mut SeededRng::new(1));
     (setup.nodes, setup.shards, setup.workers) = (nodes, SHARDS, [2, 2]);
     (setup.memory, setup.tuning, setup.drift) = (16 << 20, Tuning::default(), 0);
+    setup.tuning.coordinator.receipt_weight = Setup::RECEIPT_WEIGHT;
     adjust(&mut setup);
     setup.tuning.starts_at_own_wall = setup.skew >= seconds(2);
     Run::with_setup(SeededRng::new(1), setup, Trace::new(None))

@@ -43,6 +43,9 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// The simulator's values are short, and must still draw the anchor away from the ID.
+    pub const RECEIPT_WEIGHT: usize = 256;
+
     /// The least that the limit on a write's keys is shrunk to. The writes of single-fault scenarios name fewer.
     pub const FEW_WRITE_KEYS: usize = 12;
 
@@ -125,6 +128,7 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         };
     }
     let Tuning { shard, coordinator, replication, placement, .. } = &mut all;
+    coordinator.receipt_weight = Setup::RECEIPT_WEIGHT;
     // Some storms scale the links down, and every message must shrink with them.
     placement.bandwidth_test_bytes = 512;
     vary! {

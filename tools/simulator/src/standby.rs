@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use tallyport_backup::{
-    format::Catalog,
+    catalog::Catalog,
     stage::{Follower, Round},
 };
 use tallyport_model::{

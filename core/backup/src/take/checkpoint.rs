@@ -4,7 +4,7 @@ use std::{mem, sync::Mutex};
 
 use anyhow::Result;
 use tallyport_model::{
-    GroupId, Threshold, Timestamp,
+    GroupId, Timestamp,
     history::{Fingerprints, Position},
     step::UnixMillis,
 };
@@ -14,12 +14,9 @@ use crate::{
     Done, Host, Job, Site,
     changes::{Loose, Piece},
     copy::CopyChanges,
-    files::FILE_BYTES,
     format::{CHANGES, Checkpoint, Series},
+    limits::{checkpoint::SEGMENT_BYTES, files::FILE_BYTES},
 };
-
-/// A segment is written once its pieces have so many bytes.
-const SEGMENT_BYTES: Threshold = Threshold::new(64 << 20, 8000);
 
 /// The changes that no segment lists yet, and the segments that have been written.
 #[derive(Default)]

@@ -296,8 +296,12 @@ impl<S: Stream> Clients<S> {
         if let Some(refuses) = shedder {
             let shed = connection.session.shed_async(BURST, refuses, &mut self.resends, now);
             self.usage.of(&connection.session, &mut connection.usage).commands += shed as u64;
-            if shed == BURST {
-                self.go_on(visit, BURST);
+            // One read in each long turn would leave a backlog in the socket, whose clients give up meanwhile.
+            // mutant: refused_input_is_replaced
+            let is_drained = shed > 0 && !connection.session.has_input_to_run();
+            connection.was_read &= !is_drained;
+            if shed == BURST || is_drained {
+                self.go_on(visit, shed);
                 return None;
             }
         }

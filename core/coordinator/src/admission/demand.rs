@@ -5,37 +5,13 @@
 //! when leaders move, and refusing it would only bring it back as resends. So a request that may have been
 //! refused before is never taken for the beginning of a surge.
 
-use std::time::Duration;
-
 use tallyport_model::Instant;
 
-/// The rate of service is an average over about this many seconds.
-const RATE_SECONDS: f32 = 3.0;
-/// A higher rate that has been served for about this long, with no overload, is usual too.
-const LATEST_SECONDS: f32 = 0.3;
-/// In an overload, the *usual* rate takes this long to follow that down. What is served then says
-/// nothing about the demand.
-const USUAL_SECONDS: f32 = 60.0;
-/// A surge is demand beyond this multiple of the usual rate, by what is served in so many seconds.
-const MARGIN: f32 = 1.25;
-const BURST_SECONDS: f32 = 0.2;
-/// A worker that has not looked for this long has stalled. What it has missed meanwhile, and what it has
-/// refused, is no surge when it comes, unless that is much later than so many seconds.
-const STALL: Duration = Duration::from_millis(40);
-const EXPECTED_SECONDS: f32 = 1.0;
-/// *Many* are refused if that is this share of those that are served, over about so many seconds.
-const MANY: f32 = 0.5;
-const REFUSAL_SECONDS: f32 = 0.1;
-/// A surge counts until many have not been refused for this long.
-const MEMORY: Duration = Duration::from_secs(2);
-/// A low rate varies by chance, so links are blamed on a surge only if it has so many requests more.
-const CHANCE_REQUESTS: f32 = 12.0;
-/// How long the backlog of a lost leader is given to clear.
-const RECOVERY_TIME: Duration = Duration::from_secs(6);
-/// Requests that were refused before may have one in so many turns. They may save up those of a second,
-/// since they come back in bunches, and always so many.
-const TURNS_PER_RESEND: f32 = 4.0;
-const LEAST_SAVED_TURNS: f32 = 16.0;
+use crate::limits::demand::{
+    BURST_SECONDS, CHANCE_REQUESTS, EXPECTED_SECONDS, LATEST_SECONDS, LEAST_SAVED_TURNS,
+    LEAST_USUAL_SHARE, MANY, MARGIN, MEMORY, RATE_SECONDS, RECOVERY_TIME, REFUSAL_SECONDS, STALL,
+    TURNS_PER_RESEND, USUAL_SECONDS,
+};
 
 /// How many requests have been served since the start, how many refused, and how many are under way or wait.
 #[derive(Clone, Copy, Default)]
@@ -134,9 +110,10 @@ impl Demand {
         self.rate
     }
 
-    /// The same, over only the last few tenths of a second.
-    pub fn latest_rate(&self) -> f32 {
-        self.latest_rate
+    /// The same over the last few tenths of a second, but never far below what is usual. A bound that followed
+    /// the rate all the way down would lower it further, for as long as something else made replies slow.
+    pub fn rate_to_allow(&self) -> f32 {
+        self.latest_rate.max(LEAST_USUAL_SHARE * self.usual)
     }
 
     /// A leader has been lost. Returns whether that is news, since one fault's time is never extended.
@@ -172,6 +149,8 @@ impl Demand {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// After a calm of 100 requests in each 10 ms, each step takes so many milliseconds, in which so many

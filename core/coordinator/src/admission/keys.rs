@@ -5,18 +5,15 @@
 
 use tallyport_model::{HashMap, Instant, Pressure, Slot};
 
-use super::{Admission, Class, Gate, GateId, GateList, Window, line::Line, window::MIN_LIMIT};
+use super::{Admission, Class, Gate, GateId, GateList, Window, line::Line};
 use crate::{
     Tuning,
     key_hints::{KeyHash, SlotFilter, hash_of},
+    limits::{
+        admission_keys::{CONTENDED_QUEUE, MAX_KEYS, NOTEWORTHY_QUEUE},
+        window::MIN_LIMIT,
+    },
 };
-
-/// When this many keys have gates, a report of another is ignored until some have cooled.
-const MAX_KEYS: usize = 4096;
-/// A key for which this many requests wait is worth a line in the log.
-const NOTEWORTHY_QUEUE: usize = 32;
-/// A slow node throttles a key for which this many requests wait in its shard.
-pub(super) const CONTENDED_QUEUE: u32 = 4;
 
 #[derive(Default)]
 pub struct HotKeys {

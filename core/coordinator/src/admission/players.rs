@@ -3,21 +3,11 @@
 //! A worker's pressure shows only the queue for its own turns. A job of a few large writes makes little
 //! of that, and yet delays others for a shared core, for the log and behind each of those writes.
 
-use std::time::Duration;
-
 use tallyport_model::Instant;
 
-/// The replies are averaged over this long, and say nothing if they are fewer than this.
-const INTERVAL: Duration = Duration::from_millis(50);
-const LEAST_REPLIES: u32 = 10;
-/// A job has one request in flight to a shard when replies take this multiple of their calm time, and so
-/// many microseconds more.
-const TOLERATED: (f32, f32) = (1.7, 500.0);
-/// The calm time follows each interval by this share of the difference.
-const GAIN: f32 = 0.1;
-/// A job cannot be the cause once it has had no reply for so many intervals, or this pressure in as many.
-const SETTLING_INTERVALS: u32 = 20;
-const STOPPED: f32 = 1.3;
+use crate::limits::players::{
+    GAIN, INTERVAL, LEAST_REPLIES, SETTLING_INTERVALS, STOPPED, TOLERATED,
+};
 
 #[derive(Default)]
 pub struct PlayerDelay {

@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     num::NonZeroU32,
-    time::Duration,
 };
 
 use slab::Slab;
@@ -15,18 +14,10 @@ use tallyport_model::{
 };
 
 use super::{Admission, GateId};
-use crate::Tuning;
-
-/// In a lane no longer than this, a request may wait until its deadline.
-pub const SHORT_LANE: usize = 8;
-/// A request that comes this long after its time began may reach its deadline before those ahead of it.
-const LATE_ARRIVAL: Duration = Duration::from_millis(10);
-
-/// Each write that leaves a lane lets so many reads pass it, up to this multiple of its window.
-const READS_PER_WRITE: f32 = 32.0;
-const MOST_PASSING: f32 = 4.0;
-/// The worker's own permit is the last bound, so it is overdrawn by little.
-const MOST_PASSING_WORKER: f32 = 0.25;
+use crate::{
+    Tuning,
+    limits::admission_queue::{LATE_ARRIVAL, MOST_PASSING, MOST_PASSING_WORKER, READS_PER_WRITE},
+};
 
 /// Where the coordinator keeps a request that waits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

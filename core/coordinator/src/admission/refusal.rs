@@ -8,14 +8,11 @@ use std::time::Duration;
 
 use tallyport_model::{GroupId, Instant, OverloadDetector, TOLERABLE_WAIT, cpu_cost::CpuCost};
 
-use super::{
-    Admission, GateId, Resource, Waiter, Who,
-    queue::{Lane, SHORT_LANE},
+use super::{Admission, GateId, Resource, Waiter, Who, queue::Lane};
+use crate::{
+    Tuning,
+    limits::{admission_queue::SHORT_LANE, refusal::LEAST_LONG_SHARE},
 };
-use crate::Tuning;
-
-/// A lane is long if it holds at least this share of its window.
-const LEAST_LONG_SHARE: f32 = 0.25;
 
 impl Admission {
     /// Whether any lane may be shedding.

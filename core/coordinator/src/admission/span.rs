@@ -4,22 +4,11 @@
 //! that. By Little's law, requests then take no longer than the span on average. Beyond it, more of them
 //! add nothing but their age, until all that start die of it.
 
-use std::time::Duration;
-
 use tallyport_model::{Instant, coverage};
 
-/// The worker is *behind* if it is in turns for this share of its time, and half of its replies take this long.
-const BUSY: f32 = 0.7;
-const SLOW_MICROS: u32 = 150_000;
-/// That is judged this often, by at least so many replies. Two verdicts in a row bring the bound in.
-const INTERVAL: Duration = Duration::from_millis(100);
-const LEAST_REPLIES: u32 = 30;
-/// The span shrinks to the first of these seconds while the worker is behind, and the bound ends at the second.
-const SPANS: (f32, f32) = (0.2, 1.5);
-const SHRINKING: f32 = 0.6;
-const GROWTH: f32 = 1.2;
-/// So many requests may always be in flight, since a smaller number cures nothing that is slow by itself.
-const LEAST_REQUESTS: f32 = 64.0;
+use crate::limits::admission_span::{
+    BUSY, GROWTH, INTERVAL, LEAST_REPLIES, LEAST_REQUESTS, SHRINKING, SLOW_MICROS, SPANS,
+};
 
 #[derive(Default)]
 pub struct Span {

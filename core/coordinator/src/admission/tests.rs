@@ -1,4 +1,5 @@
-use super::{keys::CONTENDED_QUEUE, *};
+use super::*;
+use crate::limits::admission_keys::CONTENDED_QUEUE;
 
 fn at(millis: u64) -> Instant {
     Instant(0) + Duration::from_millis(millis)

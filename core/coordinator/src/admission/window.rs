@@ -15,21 +15,13 @@ use std::time::Duration;
 
 use tallyport_model::{Instant, Pressure};
 
-use crate::Tuning;
-
-pub const MIN_LIMIT: f32 = 1.0 / 64.0;
-/// A window grows to no more than this many times what is in flight, which bounds a sudden burst.
-const HEADROOM: f32 = 3.0;
-/// The average of the work in flight is taken over about this many requests.
-const USAGE_SAMPLES: f32 = 8.0;
-/// The trend is the average direction of the reports in about this many round trips.
-const TREND_ROUND_TRIPS: f32 = 4.0;
-/// The share of a full step that a window takes against its trend.
-const MIN_GAIN: f32 = 0.1;
-/// A pressure of this many times what suits a window still leaves its steps to its trend.
-const GENTLE_EXCESS: f32 = 1.5;
-/// Reports that come together are taken together, as long as a round trip still has this many steps.
-const STEPS_PER_ROUND_TRIP: f32 = 8.0;
+use crate::{
+    Tuning,
+    limits::window::{
+        GENTLE_EXCESS, HEADROOM, MIN_GAIN, MIN_LIMIT, SELDOM_USED, STEPS_PER_ROUND_TRIP,
+        TREND_ROUND_TRIPS, USAGE_SAMPLES,
+    },
+};
 
 /// How the windows of one class may move.
 #[derive(Clone, Copy)]
@@ -195,6 +187,11 @@ impl Window {
         let excess = pressure * self.limit.sqrt().sqrt().sqrt();
         let gain = reports * self.gain(excess, reports);
         if excess > 1.0 {
+            // Among many shards a window is seldom used, and would take seconds to shrink to what is in flight.
+            // mutant: unused_window_goes_first
+            if pressure > 1.0 && self.limit > SELDOM_USED * self.usage {
+                self.limit = self.limit.min(self.usage);
+            }
             self.limit / (1.0 + gain * (excess.sqrt() - 1.0) / self.usage)
         } else if self.limit < 1.0 {
             // Replies are rare now, so each must count for more.
@@ -268,6 +265,17 @@ mod tests {
             let (used, wait) = saturate(coordinators, capacity, 2);
             let is_good = used > 0.999 && wait < 2.0 * TARGET_MS;
             assert!(is_good, "{coordinators} on {capacity}: {used} is used, and {wait} ms waited");
+        }
+    }
+
+    #[test]
+    fn a_window_that_is_seldom_used_holds_back_after_one_report_of_overload() {
+        let bounds = Bounds::new(128, &Tuning::default());
+        for (pressure, is_paced) in [(0.9, false), (1.5, true)] {
+            let mut window = Window::new(&bounds);
+            window.acquire(1);
+            window.adjust(pressure, 1, &bounds, Instant(0));
+            assert_eq!(window.limit() < 1.0, is_paced);
         }
     }
 

@@ -12,39 +12,11 @@ use std::time::Duration;
 use tallyport_model::{Instant, Pressure, coverage};
 
 use super::{Class, demand::Demand};
-
-/// The wait on the links that the limit keeps to, the wait at which a surge brings one in, and the
-/// lateness of a whole cluster that does so anyway.
-const TARGET: Duration = Duration::from_millis(20);
-const ONSET: Duration = Duration::from_millis(40);
-const COLLAPSE: Duration = Duration::from_millis(200);
-/// A worker that is always computing allows this many times as much again. Its long turns delay messages
-/// too, and they are what makes it efficient.
-const BUSY_ALLOWANCE: f32 = 4.0;
-/// The mailboxes are full if three replies in four report this, of at least so many replies.
-const FULL_MAILBOX: Pressure = Pressure(125);
-const REPLIES_PER_VERDICT: u32 = 30;
-/// They must stay so for this long to bring a limit in. What a stalled link delivers at once is gone sooner.
-const LASTING: Duration = Duration::from_millis(150);
-/// That counts as this wait on the links.
-const FULL_MAILBOX_WAIT: Duration = Duration::from_millis(30);
-/// The limit changes once so many new round trips have been timed, and by at most this factor.
-const SAMPLES_PER_STEP: u64 = 30;
-const MAX_STEP: f32 = 2.0;
-/// Until the wait has been this short for that long, it grows by one request or by a share of itself.
-/// Otherwise the few workers whose paths are emptiest would take hundreds of places, and flood the rest.
-const NO_QUEUE: Duration = Duration::from_millis(2);
-const QUIET: Duration = Duration::from_millis(500);
-const GROWTH: f32 = 0.06;
-const MAX_LIMIT: f32 = 65_536.0;
-/// What is in flight at the onset has piled up, so the limit begins at this fraction of it.
-const FIRST_DIVISOR: f32 = 8.0;
-/// The limit ends when no request has needed more for this long.
-const LINGER: Duration = Duration::from_secs(3);
-/// It is at least so many requests, and at least what has lately been served in this time. So it never
-/// holds back a worker whose requests are answered sooner than that.
-const MIN_LIMIT: f32 = 2.0;
-const LEAST_SPAN: Duration = Duration::from_millis(60);
+use crate::limits::worker_permit::{
+    BUSY_ALLOWANCE, COLLAPSE, FIRST_DIVISOR, FULL_MAILBOX, FULL_MAILBOX_WAIT, GROWTH, LASTING,
+    LEAST_SPAN, LINGER, MAX_LIMIT, MAX_STEP, MIN_LIMIT, NO_QUEUE, ONSET, QUIET,
+    REPLIES_PER_VERDICT, SAMPLES_PER_STEP, TARGET,
+};
 
 /// How long a worker's messages wait on their way, beyond what distance explains.
 #[derive(Debug, Clone, Copy, Default)]

@@ -1,8 +1,6 @@
 //! A call's one path through [admission control](crate::admission): starting, waiting, and giving its
 //! permits back.
 
-use std::time::Duration;
-
 use tallyport_model::{
     Clock, GroupId, Instant, Pressure, coverage,
     event::Event,
@@ -10,80 +8,16 @@ use tallyport_model::{
     room::{GRANT_TTL, LockName, Room},
 };
 
-use super::{Call, CallId, Coordinator, refusals::outage, submit::Terms};
+use super::{Call, CallId, Coordinator, permits::CallAdmission, refusals::outage};
 use crate::{
     Effect,
-    admission::{Admission, Class, GateId, GateList, Replies, Resource, Waiter, Who, micros_since},
+    admission::{Admission, Class, GateId, Replies, Resource, Waiter, Who, micros_since},
     context::TaskContext,
+    coordinator::arrival::Terms,
     limits::{MAX_INITIAL_SCALE, MAX_PERMIT_COST},
     progress::Progress,
     tasks::Task,
 };
-
-/// What a call holds of admission control, or waits for.
-#[derive(Default)]
-pub(super) struct CallAdmission {
-    pub permits: GateList,
-    pub granted: Instant,
-    /// The gate at which it waits.
-    pub queued: Option<GateId>,
-    pub terms: Terms,
-    /// The room that it needs for large messages, in place of its shards' and its keys' permits.
-    large: Option<(Resource, u32)>,
-    /// Whose shares of the shards it uses, and whether it named a hot key when it was admitted.
-    pub class: Class,
-    pub is_hot: bool,
-    /// The pressure of the workers through which its latest reply came.
-    pub workers: Pressure,
-    /// Whether a key's leader has given this attempt room. It then waits in no other key's line.
-    has_room: bool,
-}
-
-impl CallAdmission {
-    #[inline]
-    pub fn new(terms: Terms) -> CallAdmission {
-        CallAdmission { terms, class: terms.class(), ..CallAdmission::default() }
-    }
-
-    #[inline]
-    pub fn has_held_for(&self, time: Duration, now: Instant) -> bool {
-        self.has_permits() && now >= self.granted + time
-    }
-
-    /// Takes away its permit for this shard, if it has one.
-    #[inline]
-    pub fn take_permit(&mut self, shard: GroupId) -> bool {
-        let (gate, permits) = (GateId::Shard(self.class, shard), &mut self.permits);
-        permits.iter().position(|&it| it == gate).map(|at| permits.swap_remove(at)).is_some()
-    }
-
-    #[inline]
-    pub fn has_permits(&self) -> bool {
-        !self.permits.is_empty()
-    }
-
-    /// Whether it is in the queue or needs large room, both of which it must give up between attempts.
-    #[inline]
-    pub fn is_unusual(&self) -> bool {
-        self.queued.is_some() || self.large.is_some()
-    }
-
-    /// What each of its permits weighs.
-    #[inline]
-    pub fn cost(&self) -> u32 {
-        self.large.map_or(1, |(_, cost)| cost)
-    }
-
-    #[inline]
-    pub fn is_queued(&self) -> bool {
-        self.queued.is_some()
-    }
-
-    #[inline]
-    pub fn has_large_permit(&self) -> bool {
-        self.large.is_some() && !self.permits.is_empty()
-    }
-}
 
 /// Room in a lock, given to a call that may not have reached that lock yet.
 pub(super) struct UnusedRoom {
@@ -103,6 +37,12 @@ impl Coordinator {
     #[inline]
     pub fn running(&self) -> usize {
         self.calls.len() + self.waves.seated + self.unopened.len() - self.admission.queued()
+    }
+
+    /// Tells how far behind the compaction of any disk is, so that jobs of low priority give way to it.
+    #[inline]
+    pub fn set_debt(&mut self, debt: tallyport_model::Debt) {
+        self.admission.debt = debt;
     }
 
     /// Tells how many clients are connected, so that a closed loop is not taken for an overload.

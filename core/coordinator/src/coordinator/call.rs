@@ -9,8 +9,11 @@ use tallyport_model::{
     request_stage::{RequestStage, StageTimer},
 };
 
-use super::{admit::CallAdmission, submit::Arrival};
-use crate::{Tuning, tasks::Task};
+use crate::{
+    Tuning,
+    coordinator::{arrival::Arrival, permits::CallAdmission},
+    tasks::Task,
+};
 
 /// A call's index, and its serial number, which tells it from a later call at the same index.
 pub(super) type CallId = (usize, u64);

@@ -7,8 +7,9 @@ use tallyport_model::{
     request::{Answer, IdempotencyKey, Request, Ticket},
 };
 
-use super::{Call, Coordinator, call::Rare, submit::Arrival};
+use super::{Call, Coordinator, call::Rare};
 use crate::{
+    coordinator::arrival::Arrival,
     key_hints::hash_of,
     limits::MAX_BULKY_COPIES,
     progress::{OutcomeRequest, Purpose},

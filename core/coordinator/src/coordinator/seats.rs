@@ -14,14 +14,11 @@ use tallyport_model::{
     step::{Lifetimes, OutputsRef, Steps},
 };
 
-use super::{
-    Call, Coordinator,
-    reads::is_batchable,
-    submit::{Arrival, Terms},
-};
+use super::{Call, Coordinator, reads::is_batchable};
 use crate::{
     Effect,
     admission::{Class, GateId, micros_since},
+    coordinator::arrival::{Arrival, Terms},
     limits::{MAX_SPARE_REQUESTS, MAX_SPREAD_STEPS},
     request_ids::Owner,
     tasks::{Task, read::Read},

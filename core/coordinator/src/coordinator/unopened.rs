@@ -9,10 +9,11 @@ use tallyport_model::{
     step::Steps,
 };
 
-use super::{Coordinator, submit::Arrival};
+use super::Coordinator;
 use crate::{
     Effect,
     admission::{GateId, GateList, Waiter, Who, micros},
+    coordinator::arrival::Arrival,
 };
 
 pub(super) struct Unopened {

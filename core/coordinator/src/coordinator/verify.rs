@@ -2,8 +2,8 @@
 
 use tallyport_model::{Instant, consistency::Consistency, cpu_cost::CpuCost, verify};
 
-use super::{Coordinator, admit::CallAdmission};
-use crate::waves::Seat;
+use super::Coordinator;
+use crate::{coordinator::permits::CallAdmission, waves::Seat};
 
 impl Coordinator {
     /// Checks the coordinator's state. It is too slow for a server.

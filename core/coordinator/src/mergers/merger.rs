@@ -13,7 +13,7 @@
 use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, Threshold, Timestamp,
+    Blob, GroupId, Timestamp,
     codec::{self, Malformed},
     coverage,
     history::{
@@ -23,20 +23,10 @@ use tallyport_model::{
     protocol::RequestId,
 };
 
-use crate::download::Queries;
-
-/// About how many bytes of records one page has. Trades wait while a worker merges it.
-const PAGE_BYTES: Threshold = Threshold::new(256 << 10, 600);
-/// A page for which every shard was asked may have this much for each, up to so many ordinary pages.
-const ASKED_PAGE: (usize, usize) = (1 << 10, 3);
-/// However many shards there are, each may return this much.
-const LEAST_SHARE: Threshold = Threshold::new(2 << 10, 150);
-/// A window grows by this factor.
-const GROWTH: usize = 4;
-/// A stream is low when it has only this fraction of its share left.
-const LOW_DIVISOR: usize = 3;
-/// A round is prompt if it takes this long, and so much more for each shard that there is.
-const PROMPT_ROUND: (Duration, Duration) = (Duration::from_millis(150), Duration::from_micros(200));
+use crate::{
+    download::Queries,
+    limits::merger::{ASKED_PAGE, GROWTH, LEAST_SHARE, LOW_DIVISOR, PAGE_BYTES, PROMPT_ROUND},
+};
 
 /// What each of so many shards may return to a new merger, whose pages are halved so many times.
 pub fn first_share(shards: u16, halvings: u32) -> usize {

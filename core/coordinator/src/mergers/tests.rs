@@ -1,5 +1,7 @@
 //! Mergers against shards that are only lists of records.
 
+use std::time::Duration;
+
 use tallyport_model::{
     Blob, ClusterId, Timestamp, codec,
     history::{

@@ -32,16 +32,11 @@ use crate::{
     context::TaskContext,
     deadline::Deadline,
     download::{Arrival, Download, Fetch, Queries},
+    limits::broadcast::{FEW_RECORD_BYTES, STRAGGLER_DIVISOR},
     parts::Parts,
     progress::Progress,
     routes::Sent,
 };
-
-/// A request about history holds more memory than this in records only while it has its permit.
-const FEW_RECORD_BYTES: usize = 64 << 10;
-
-/// Fewer shards than this fraction of all may be late through their own fault, and not for the size of a page.
-const STRAGGLER_DIVISOR: usize = 16;
 
 /// One or more rounds, each of which sends a control request to some shards and awaits them all.
 pub struct Broadcast {
@@ -372,6 +367,10 @@ impl Broadcast {
         self.awaited.remove(&shard)?;
         if matches!((&self.purpose, &*response), (Purpose::Read { .. }, ControlResponse::Lost)) {
             return Some(Progress::Done(Answer::SnapshotLost));
+        }
+        // The other shards need not finish a pin that must be made again.
+        if matches!((&self.purpose, &*response), (Purpose::Fix(_), ControlResponse::Lost)) {
+            self.awaited.clear();
         }
         if let Purpose::History(task, queries, fetch) = &mut self.purpose {
             fetch.unfinished.remove(&shard);

@@ -15,7 +15,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Clock, ClusterId, GroupId, Slot, SlotMap, Threshold, Timestamp,
+    Clock, ClusterId, GroupId, Slot, SlotMap, Timestamp,
     control::ControlResponse,
     coverage,
     history::{
@@ -26,14 +26,12 @@ use tallyport_model::{
 };
 
 use self::feed::Reader;
-use crate::{context::TaskContext, download::Queries, mergers::first_share};
-
-/// However many shards there are, each may return this much.
-const LEAST_SHARD_BYTES: Threshold = Threshold::new(2 << 10, 150);
-/// A page of a key's history is halved until its records on any one shard are no larger than this.
-const KEY_BYTES: Threshold = Threshold::new(1 << 20, 500);
-/// More shards than this share what so many may return.
-const KEY_SHARDS: usize = 4;
+use crate::{
+    context::TaskContext,
+    download::Queries,
+    limits::history::{KEY_BYTES, KEY_SHARDS, LEAST_SHARD_BYTES},
+    mergers::first_share,
+};
 
 /// What a task does after a round.
 pub enum Next {

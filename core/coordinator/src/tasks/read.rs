@@ -7,7 +7,7 @@
 //!
 //! Keys that expire together are deleted one by one. If a pass finds one gone and another not, the
 //! same snapshot is read again, without any key whose time is as early as that of the one that went.
-//! That waits for the deletions, but misses the commits that came before them. So a narrow read then starts again.
+//! That waits for the deletions. If anything has seen one of those keys since the snapshot, the read starts again.
 //!
 //! A first pass is good only if its leaders had no successors when it began. It leaves with a
 //! [wave](crate::waves), which shows that. Whatever a read sends by itself asks the leader for a round.
@@ -23,9 +23,6 @@ use tallyport_model::{
 use crate::{
     admission::Resource, context::TaskContext, deadline::Deadline, parts::Parts, progress::Progress,
 };
-
-/// A wider read, like a count, can meet a new expiry in every pass, so it would never end if it started again.
-const MAX_NARROW_STEPS: usize = 64;
 
 /// One read, over all of its passes.
 pub struct Read {
@@ -288,17 +285,9 @@ impl Read {
         } else if self.too_old || is_torn {
             coverage::reached("a read starts again");
             Some(ReadPass::First)
-        } else if matches!(self.pass, ReadPass::Expiring(_)) && self.is_narrow() {
-            // mutant: read_follows_expiries
-            Some(ReadPass::First)
         } else {
             None
         }
-    }
-
-    fn is_narrow(&self) -> bool {
-        let steps = self.parts.all_steps();
-        steps.len() <= MAX_NARROW_STEPS && !steps.has(Traits::KEYSPACE)
     }
 
     fn is_of_one_key(&self) -> bool {

@@ -194,6 +194,8 @@ pub enum DiskEvent {
         /// Whether the log is written faster than it can be trimmed, so that it should be given no entries.
         is_over: bool,
     },
+    /// For every worker, whenever it changes: how far compaction is behind. A disk starts out with none.
+    Debt(crate::Debt),
     /// A checksum failed, or an entry's body was malformed. The request is never answered and never
     /// retried. For the owner of `group`, or for every worker if it is `None`, which means that the
     /// disk can take no more writes.

@@ -16,9 +16,10 @@ use std::fmt;
 
 pub use self::label::Label;
 use crate::{
-    Endpoint, NodeId, Pressure, Timestamp,
+    Debt, Endpoint, NodeId, Pressure, Timestamp,
     codec::Malformed,
     placement::HistoryId,
+    prefetch_room,
     records::{Encode, Record, Records},
     transport::Handling,
 };
@@ -38,10 +39,11 @@ mod at {
     pub const WALL: usize = 44;
     pub const USERS_EDITION: usize = 52;
     pub const HISTORY: usize = 60;
-    pub const END: usize = 68;
+    pub const DEBTS: usize = 68;
+    pub const END: usize = 70;
 }
 
-/// The size of a frame that has no records.
+/// The size of a frame that has no records. `tools/defects/stranded_cuts.py` spells it out too.
 pub const HEAD_BYTES: usize = at::END;
 
 type Head = [u8; HEAD_BYTES];
@@ -86,6 +88,17 @@ pub struct Stamp {
     pub history: HistoryId,
     /// How many shards it routed all the frame's records by, which names one division of the slots.
     pub shards: u16,
+    /// How far behind its own disk is, and its neighbours'.
+    pub debts: Debts,
+}
+
+/// What a worker knows of disks whose compaction is behind.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Debts {
+    /// That of its own node.
+    pub own: Debt,
+    /// The worst that any node has lately told it of itself.
+    pub heard: Debt,
 }
 
 /// A sealed frame. Its head is known to be sound, and its records are checked as they are read.
@@ -97,9 +110,12 @@ impl Frame {
     #[inline]
     pub fn take(bytes: &mut &[u8], pool: &mut FramePool) -> Result<Frame, Malformed> {
         let length = bytes.first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
+        let bytes = bytes.split_off(..length as usize).unwrap_or_default();
+        // To read the copy would wait for all of its stores.
+        Label::read(bytes)?;
         let mut buffer = pool.take();
-        buffer.extend_from_slice(bytes.split_off(..length as usize).unwrap_or_default());
-        Frame::from_bytes(buffer)
+        buffer.extend_from_slice(bytes);
+        Ok(Frame(buffer))
     }
 
     /// The frame that fills `bytes` exactly.
@@ -165,6 +181,10 @@ impl Frame {
             users_edition: self.word(at::USERS_EDITION),
             history: HistoryId(self.word(at::HISTORY)),
             shards: self.short(at::SHARDS),
+            debts: {
+                let [own, heard] = self.short(at::DEBTS).to_le_bytes().map(Debt);
+                Debts { own, heard }
+            },
         }
     }
 
@@ -278,6 +298,7 @@ fn put_stamp(head: &mut Head, stamp: &Stamp) {
     put(head, at::WALL, stamp.wall.to_le_bytes());
     put(head, at::USERS_EDITION, stamp.users_edition.to_le_bytes());
     put(head, at::HISTORY, stamp.history.0.to_le_bytes());
+    put(head, at::DEBTS, [stamp.debts.own.0, stamp.debts.heard.0]);
 }
 
 impl fmt::Debug for Frame {
@@ -388,14 +409,17 @@ pub struct FramePool(Vec<Vec<u8>>);
 impl FramePool {
     /// A pool holds at most this many buffers, of up to this size.
     const LIMITS: (usize, usize) = (128, 32 << 10);
-    const NEW_BUFFER_BYTES: usize = 1 << 10;
+    /// Not a power of two, or the heads of all frames would compete for a few sets of the cache.
+    const NEW_BUFFER_BYTES: usize = 1280;
+    /// Most frames of a large cluster are shorter than this.
+    const CLAIMED_BYTES: usize = 384;
 
     /// An empty buffer. The one that was used last is the likeliest to be in the processor's cache.
     #[inline(always)]
     pub fn take(&mut self) -> Vec<u8> {
         let Some(buffer) = self.0.pop() else { return FramePool::new_buffer() };
-        if let Some(next) = self.0.last() {
-            crate::types::prefetch::prefetch_lines::<2>(next.as_ptr());
+        if let Some(next) = self.0.last_mut() {
+            prefetch_room(next.spare_capacity_mut(), FramePool::CLAIMED_BYTES);
         }
         buffer
     }
@@ -403,14 +427,6 @@ impl FramePool {
     #[cold]
     fn new_buffer() -> Vec<u8> {
         Vec::with_capacity(FramePool::NEW_BUFFER_BYTES)
-    }
-
-    /// Moves buffers from the fuller pool to the other, until they have about as many.
-    pub fn even_out(&mut self, other: &mut FramePool) {
-        let (fuller, emptier) =
-            if self.0.len() > other.0.len() { (self, other) } else { (other, self) };
-        let kept = (fuller.0.len() + emptier.0.len()).div_ceil(2);
-        emptier.0.extend(fuller.0.drain(kept..));
     }
 
     /// Takes a frame that is done with.
@@ -444,7 +460,8 @@ mod tests {
 
     fn stamp() -> Stamp {
         let (clock, pressure, history) = (Timestamp(6), Pressure(7), HistoryId(8));
-        Stamp { clock, wall: 9, pressure, users_edition: 10, history, shards: 11 }
+        let debts = Debts { own: Debt(12), heard: Debt(13) };
+        Stamp { clock, wall: 9, pressure, users_edition: 10, history, shards: 11, debts }
     }
 
     #[test]

@@ -65,6 +65,8 @@ pub struct NodeMetrics {
     pub starved: Micros,
     /// A thread has used nearly all of a core.
     pub saturated: bool,
+    /// A worker has had more work than it could take in, for a good part of the time.
+    pub full: bool,
     /// It is sending large values or a snapshot, which may fill even a healthy link.
     pub sending_bulk: bool,
     /// Its shards have had requests.

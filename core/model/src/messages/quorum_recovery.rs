@@ -6,6 +6,8 @@
 //! entries took part in, so the recovery first *summarises* what each survivor knows, and then has
 //! every shard *audit* its own log against those summaries.
 
+pub mod clauses;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -14,11 +16,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, ClusterId, GroupId, NodeId, ReplicaId, Slot, Timestamp,
+    Address, Blob, ClusterId, GroupId, NodeId, ReplicaId, Slot, Timestamp,
     disk::{Cut, Membership, Position},
     protocol::{Attempt, Commit},
     replication::TERMS_PER_GENERATION,
     split::Session,
+    step::LateWrites,
     users::Users,
 };
 
@@ -187,6 +190,10 @@ pub struct Finding {
     pub id: Option<String>,
     /// The transaction's writes on this shard, in words.
     pub writes: Vec<String>,
+    /// The places of those that stand for whatever a script writes to a key that was lent to it, and those keys.
+    pub loans: BTreeMap<usize, Blob>,
+    /// What that script has written to the keys of all of its lenders, if this shard has heard.
+    pub late: Option<Box<LateWrites>>,
     /// The places of those that a retry or a resend may have made, if this attempt has not.
     pub maybe_repeated: BTreeSet<usize>,
     /// This shard cannot prove that no earlier send of the same ID has made those writes.

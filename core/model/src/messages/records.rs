@@ -275,14 +275,6 @@ impl Encode for Record<'_> {
 #[derive(Clone)]
 pub struct Records<'a>(pub(crate) &'a [u8]);
 
-impl Records<'_> {
-    /// How many bytes have yet to be read.
-    #[inline]
-    pub fn bytes_left(&self) -> usize {
-        self.0.len()
-    }
-}
-
 impl<'a> Iterator for Records<'a> {
     type Item = Record<'a>;
 

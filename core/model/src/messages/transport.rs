@@ -102,12 +102,6 @@ impl TokenBucket {
         ready
     }
 
-    /// Returns so many tokens. Those for which it has no room are lost.
-    pub fn give_back(&mut self, tokens: u32) {
-        let regained = (self.interval * tokens).as_nanos() as u64;
-        self.full_at = Instant(self.full_at.0.saturating_sub(regained));
-    }
-
     /// Takes a token if there is one.
     pub fn try_take(&mut self, now: Instant) -> bool {
         self.ready_at() <= now && self.reserve(now) == now

@@ -265,6 +265,8 @@ pub struct DelegatedWrite {
     pub key: Blob,
     /// What it held when the attempt prepared, which it still holds unless a member has committed.
     pub seen: Blob,
+    /// The guards that come before the write, which only the anchor can judge.
+    pub guards: Vec<Step>,
     /// What the attempt sets it to.
     pub value: Blob,
 }

@@ -25,3 +25,25 @@ impl Pressure {
         f32::from(self.0) / 100.0
     }
 }
+
+/// How far a disk's compaction is behind, as a percentage of the most that it should be. Jobs of low
+/// priority give way to it, and nobody else does.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Debt(pub u8);
+
+impl Debt {
+    /// It is keeping up.
+    pub const NONE: Debt = Debt(0);
+    /// Any more counts as this.
+    pub const MOST: Debt = Debt(100);
+
+    /// This share of the most.
+    pub fn of(ratio: f32) -> Debt {
+        Debt((100.0 * ratio).round() as u8).min(Debt::MOST)
+    }
+
+    /// Its share of the most.
+    pub fn ratio(self) -> f32 {
+        f32::from(self.min(Debt::MOST).0) / 100.0
+    }
+}

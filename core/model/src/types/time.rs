@@ -65,6 +65,8 @@ pub struct Timestamp(
 
 /// A suspension that is shorter than this is not told from drift.
 const LEAST_SLEEP: Duration = Duration::from_millis(100);
+/// No input is judged by a reading of the wall clock that came longer than this before it.
+const MAX_WALL_AGE: Duration = Duration::from_millis(1);
 /// No more of one step counts as a wait for other clocks, since this node may have stood still.
 const MAX_WAIT_STEP: Duration = Duration::from_millis(250);
 
@@ -202,9 +204,15 @@ impl Clock {
         }
     }
 
-    /// Tells what this node's own wall clock shows, now that more input has arrived within a turn.
-    pub fn set_wall_after_input(&mut self, wall: Timestamp) {
+    /// Tells what this node's own wall clock shows, now that more input has arrived within a turn. That
+    /// input may ask for the time, and the asker takes the answer to be no older than its question.
+    #[inline]
+    pub fn set_wall_after_input(&mut self, now: Instant, wall: Timestamp) {
         self.wall_after_input = wall;
+        // mutant: answer_follows_question
+        if now - self.own_wall.1 > MAX_WALL_AGE {
+            self.set_wall(now, wall);
+        }
     }
 
     /// What `TIME` tells a script that runs now, if enough clocks agree. It is never carried forward by
@@ -243,7 +251,7 @@ impl Clock {
     pub fn set_witnesses(&mut self, witnesses: Witnesses) {
         self.witnesses = witnesses;
         let wall_after_input = self.wall_after_input;
-        self.set_wall(self.now.max(self.own_wall.1), self.own_wall());
+        self.set_wall(self.wall_instant(), self.own_wall());
         self.wall_after_input = wall_after_input;
         self.note_heard(self.witnesses.last_shown());
         // No answer that has already come may pass for one that is later than a new doubt.
@@ -359,6 +367,12 @@ impl Clock {
         self.own_wall.0 + (self.now - self.own_wall.1)
     }
 
+    /// When it shows [that](Clock::own_wall). In a long turn this is later than [`Clock::now`], so only this
+    /// may be compared with a reading of any wall clock.
+    pub fn wall_instant(&self) -> Instant {
+        self.now.max(self.own_wall.1)
+    }
+
     /// Bounds on the [agreed wall time](crate::wall_time) at `now`.
     pub fn agreed_wall(&self, now: Instant) -> Interval {
         let Interval { reached, earliest, latest } = self.agreed_wall;
@@ -427,8 +441,8 @@ impl Clock {
     /// The wall time at which this clock read a recent timestamp, supposing that it has not leapt since.
     pub fn wall_at(&self, at: Timestamp) -> UnixMillis {
         let (wall, told) = (self.agreed_wall.latest, self.own_wall.1);
-        let wall = wall + (self.base.1 - told);
-        (wall.0.saturating_add(at.0).saturating_sub(self.reading.0) / 1_000_000) as UnixMillis
+        let wall = wall.0.saturating_add(self.base.1.0).saturating_sub(told.0);
+        (wall.saturating_add(at.0).saturating_sub(self.reading.0) / 1_000_000) as UnixMillis
     }
 
     /// Lets time pass.
@@ -503,7 +517,7 @@ mod tests {
         let wall = Timestamp(1_000_000_000_000);
         let mut clock = Clock::new(Instant(0), wall);
         let later = wall + Duration::from_micros(500);
-        clock.set_wall_after_input(later);
+        clock.set_wall_after_input(Instant(0), later);
         clock.set_witnesses(clock.witnesses.clone());
         assert_eq!(clock.script_time(), Some(later));
     }

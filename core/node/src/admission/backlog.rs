@@ -7,7 +7,7 @@
 //! Among a thousand coordinators, each sends a worker too little for any window to protect it. So a worker
 //! that cannot keep up drops the new work that its senders are about to give up, and finishes the old.
 
-use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     Instant, coverage,
@@ -15,16 +15,13 @@ use tallyport_model::{
     records::{AckRequest, Prepare, Read, ReadBatch, Record},
 };
 
-use crate::Counters;
+use crate::{
+    Counters,
+    limits::backlog::{MAX_BYTES, MESSAGES_IN_A_TURN, SHELF_LIFE, TURN_LENGTH},
+};
 
-/// A turn takes as many messages as would make it this long, within these bounds.
-const TURN_LENGTH: Duration = Duration::from_millis(60);
-const MESSAGES_IN_A_TURN: RangeInclusive<usize> = 256..=4096;
-/// A message that would take the backlog past this size is dropped, and its sender sends it again.
-const MAX_BYTES: usize = 16 << 20;
 /// These kinds begin new work. They are dropped after so long, since their replies would come too late.
 const PERISHABLE: [u8; 4] = [Prepare::KIND, ReadBatch::KIND, Read::KIND, AckRequest::KIND];
-const SHELF_LIFE: Duration = Duration::from_millis(400);
 
 struct Waiting {
     /// It has one message.

@@ -14,13 +14,7 @@ use std::{
 
 use tallyport_model::{Instant, protocol::RequestId};
 
-/// A write with more steps than this on one shard is a giant.
-pub(crate) const GIANT_STEPS: usize = 32_768;
-/// No giant needs a longer turn than this on a core of its own.
-const USUAL_TURN: Duration = Duration::from_millis(300);
-/// The pause is this many times the rest of a longer turn.
-const PAUSE_FACTOR: u32 = 6;
-const MAX_PAUSE: Duration = Duration::from_secs(4);
+use crate::limits::giant_gate::{MAX_PAUSE, PAUSE_FACTOR, USUAL_TURN};
 
 /// Lets one giant at a time into the workers that have a clone of it.
 #[derive(Clone, Default)]

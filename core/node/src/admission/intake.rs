@@ -7,11 +7,7 @@
 
 use std::time::Duration;
 
-/// A turn may spend this long on new requests however little else it has to do.
-const MIN_ALLOWANCE: Duration = Duration::from_micros(250);
-/// Otherwise it may spend this fraction of the time that other work has lately taken.
-const OTHER_WORK_DIVISOR: u32 = 2;
-const BEHIND_DELAY: Duration = Duration::from_millis(20);
+use crate::limits::intake::{BEHIND_DELAY, MIN_ALLOWANCE, OTHER_WORK_DIVISOR};
 
 /// The time that this turn may still spend on new requests.
 pub struct IntakeBudget {

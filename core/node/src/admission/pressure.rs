@@ -6,23 +6,17 @@
 //! A long turn is no overload on a worker that has time to spare. It comes from a burst, or from a
 //! host that took the core away, and less work would not prevent it. So the delay counts in full only
 //! while the worker is always computing, and falls with the square of its utilization.
+//!
+//! But a worker that never rests is full, even if it seldom has a core. Its queue would otherwise grow until
+//! it held every coordinator's permits. So a far longer wait than the target counts with no such allowance.
 
 use std::time::Duration;
 
 use tallyport_model::{Instant, Pressure};
 
-/// A turn with fewer inputs than this counts for less. If it was long, it was so because of one large
-/// request or a pause of the process, and not because of a queue.
-const CROWDED_TURN: u32 = 32;
-/// The delay is averaged over about this many targets, and the utilization over as many times that.
-const MEMORY: u32 = 4;
-/// A longer target than this lengthens neither average.
-const LONGEST_UNIT: Duration = Duration::from_millis(25);
-/// A thread that hardly gets a core must still report its queue.
-const MIN_CPU_SHARE: f32 = 0.4;
-/// The delay target and the first windows suit a cluster of up to this many nodes, and change up to that many.
-const SMALL_CLUSTER: usize = 6;
-const LARGE_CLUSTER: usize = 40;
+use crate::limits::pressure::{
+    CROWDED_TURN, LARGE_CLUSTER, LONGEST_UNIT, LONGEST_WAIT, MEMORY, MIN_CPU_SHARE, SMALL_CLUSTER,
+};
 
 /// How many times as large as a small cluster so many nodes are.
 pub(crate) fn cluster_scale(nodes: usize) -> f32 {
@@ -78,6 +72,15 @@ impl PressureMeter {
         let Averages { delay, utilization } = self.after_idling_until(now);
         let utilization = utilization * self.cpu_share;
         Pressure((100.0 * delay * utilization * utilization) as u16)
+    }
+
+    /// The least that it may report, whatever has made its turns long. Its oldest message has waited for `backlog`.
+    pub fn least_pressure(&self, backlog: Duration, now: Instant) -> Pressure {
+        let Averages { delay, utilization } = self.after_idling_until(now);
+        let turns = self.target.as_secs_f32() * delay * utilization * utilization;
+        let longest = LONGEST_WAIT.max(2 * self.target).as_secs_f32();
+        // mutant: starved_worker_is_pressed
+        Pressure((100.0 * (turns + backlog.as_secs_f32()) / longest) as u16)
     }
 
     /// The share of its time that the worker has lately spent in turns, with or without a core.
@@ -181,6 +184,21 @@ mod tests {
             now = now + Duration::from_millis(20);
         }
         assert!((48..=50).contains(&meter.pressure(now).0));
+    }
+
+    #[test]
+    fn a_worker_that_never_rests_reports_a_long_wait_although_it_seldom_has_a_core() {
+        let (mut meter, mut now) = (PressureMeter::new(Duration::from_millis(20)), Instant(0));
+        for turn in 1..=100 {
+            meter.note_inputs(1000);
+            meter.end_turn(now, now + Duration::from_millis(60));
+            meter.note_cpu_time(Duration::from_millis(20 * turn));
+            now = now + Duration::from_millis(60);
+        }
+        let least = |backlog| meter.least_pressure(Duration::from_millis(backlog), now).0;
+        assert!(meter.pressure(now).0 < 50 && (145..=150).contains(&least(0)) && least(40) > 240);
+        let rested = now + Duration::from_millis(300);
+        assert!(meter.least_pressure(Duration::ZERO, rested).0 < 10);
     }
 
     #[test]

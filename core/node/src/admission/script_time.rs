@@ -7,12 +7,11 @@ use tallyport_model::{
     request::{Answer, Request, Ticket},
 };
 
-use crate::{Effect, router::Router};
-
-/// A run that would wait for longer is refused.
-const MAX_WAIT: Duration = Duration::from_secs(1);
-/// So is one whose command has been under way for longer, which could otherwise ask again for ever.
-const MAX_AGE: Duration = Duration::from_secs(2);
+use crate::{
+    Effect,
+    limits::script_time::{MAX_AGE, MAX_WAIT},
+    router::Router,
+};
 
 /// The work that a command wants time for.
 pub struct Wanted {

@@ -14,8 +14,6 @@
 //! not taken is kept. Any other is dropped, since its coordinator sends it again and keeps what the other
 //! shards have answered.
 
-use std::time::Duration;
-
 use tallyport_model::{
     Instant,
     protocol::RequestId,
@@ -23,24 +21,15 @@ use tallyport_model::{
 };
 
 use super::{
-    giant_gate::{GIANT_STEPS, GiantGate, GiantPass},
+    giant_gate::{GiantGate, GiantPass},
     next_read::{NextRead, Part},
 };
-
-/// A message with no more steps than this is always taken.
-const FEW_STEPS: usize = 256;
-/// A turn takes no further large write once it has taken this many steps.
-const STEPS_PER_TURN: usize = 8192;
-/// A turn of this length is followed by a pause in large writes, if they may be its cause.
-const LONG_TURN: Duration = Duration::from_millis(60);
-/// They may be if one turn took this many of their steps, this recently. Their loads and their
-/// commits take later turns of their own.
-const MANY_STEPS: usize = STEPS_PER_TURN / 2;
-const BLAME_TTL: Duration = Duration::from_millis(400);
-/// A pause is this many times as long as the turn. The longest is shorter than the time for which a
-/// coordinator tries a busy shard, so a client that sends one large write after another just waits.
-const PAUSE_FACTOR: u32 = 2;
-const MAX_PAUSE: Duration = Duration::from_millis(500);
+use crate::limits::{
+    giant_gate::GIANT_STEPS,
+    step_limiter::{
+        BLAME_TTL, FEW_STEPS, LONG_TURN, MANY_STEPS, MAX_PAUSE, PAUSE_FACTOR, STEPS_PER_TURN,
+    },
+};
 
 #[derive(Default)]
 pub(crate) struct StepLimiter {

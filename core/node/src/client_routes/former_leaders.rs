@@ -4,12 +4,9 @@
 //! in a map that gives it new ones. Redis never does that between two maps, but a node here may come back
 //! from a short absence to lead other shards. So `CLUSTER NODES` leaves it a slot of each old one for a while.
 
-use std::time::Duration;
-
 use tallyport_model::{GroupId, HashSet, Instant, NodeId, placement::ShardMap};
 
-/// Three times as long as Redisson waits between two maps.
-const MEMORY: Duration = Duration::from_secs(15);
+use crate::limits::former_leaders::MEMORY;
 
 #[derive(Default)]
 pub(super) struct FormerLeaders {

@@ -6,8 +6,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tallyport_model::{NodeId, event::Event, placement::ShardMap};
 use tallyport_transport::{Layout, LinkNews, Member, Order};
 
-/// With fewer nodes, cells that are forced on a cluster would leave a relay with no alternative.
-const LEAST_FORCED_GRID: usize = 4;
+use crate::limits::health_links::LEAST_FORCED_GRID;
 
 pub(crate) struct LinkKeeper {
     /// See [`Tuning::forced_cells`](crate::Tuning::forced_cells).

@@ -11,22 +11,10 @@ use tallyport_model::{
 };
 
 use super::wait_meter::{TurnWaits, WaitMeter};
-
-/// The timer whose lateness is measured. It falls due together with Raft's tick.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-/// How often the measurements go to worker 0, unless there is nothing to say.
-const REPORT_INTERVAL: Duration = Duration::from_millis(200);
-/// How long worker 0 goes by a report. It spans two, so that one stall is seen in the next answers.
-const REPORT_TTL: Duration = Duration::from_millis(450);
-/// Any timer is a little late.
-const MIN_STALL: Duration = Duration::from_millis(3);
-/// A stall is the thread's own work if it ran for at least this share of the time.
-const WORKING_PERCENT: u32 = 33;
-const SATURATED_PERCENT: u32 = 80;
-/// How long a bulk transfer may go on filling the network's queues after its last write.
-const BULK_TTL: Duration = Duration::from_secs(2);
-/// The share of packets that were retransmitted is taken over at least this many.
-const MIN_PACKETS: u32 = 200;
+use crate::limits::metrics_sampler::{
+    BULK_TTL, MIN_PACKETS, MIN_STALL, REPORT_INTERVAL, REPORT_TTL, SAMPLE_INTERVAL,
+    SATURATED_PERCENT, WORKING_PERCENT,
+};
 
 /// Takes one worker's measurements.
 #[derive(Default)]
@@ -150,6 +138,7 @@ impl MetricsSampler {
             .wait_meter
             .end_interval(now - began, cpu.saturating_sub(used), &self.metrics)
             .into();
+        self.metrics.full = self.wait_meter.was_full();
         std::mem::take(&mut self.metrics)
     }
 
@@ -191,12 +180,19 @@ impl WorkerSamples {
         for (metrics, _) in self.0.iter().flatten().filter(is_fresh) {
             total.paused = total.paused.max(metrics.paused);
             total.working = total.working.max(metrics.working);
-            total.starved = total.starved.max(metrics.starved);
             total.saturated |= metrics.saturated;
+            total.full |= metrics.full;
             total.sending_bulk |= metrics.sending_bulk;
             total.serving |= metrics.serving;
             total.retransmitted = total.retransmitted.max(metrics.retransmitted);
         }
+        // One worker with too many leaders is no reason for the others to give up theirs.
+        let starved =
+            |reports: &[_; 2]| reports.iter().filter(is_fresh).map(|it| it.0.starved).max();
+        let mut waits = Vec::from_iter(self.0.iter().map(starved));
+        waits.sort_unstable();
+        // mutant: one_worker_starves_no_node
+        total.starved = waits[waits.len() / 2].unwrap_or_default();
         for (metrics, _) in self.0.iter().map(|[latest, _]| latest).filter(is_fresh) {
             // The workers share one log, so the quickest of them has added least to its time.
             total.sync = total.sync.into_iter().chain(metrics.sync).min();
@@ -282,5 +278,16 @@ mod tests {
         for heartbeat in (100..200).map(|number| Instant(number * 150_000_000)) {
             assert_eq!(sampler.sample(heartbeat, Some(heartbeat), || Duration::ZERO), None);
         }
+    }
+
+    #[test]
+    fn a_node_is_starved_only_if_half_of_its_workers_are() {
+        let starved = Duration::from_millis(400).into();
+        let mut samples = WorkerSamples::new(6);
+        let totals = [0, 1, 2].map(|worker| {
+            samples.update(worker, NodeMetrics { starved, ..NodeMetrics::default() }, Instant(0));
+            samples.total(Instant(0)).starved == starved
+        });
+        assert_eq!(totals, [false, false, true]);
     }
 }

@@ -9,8 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{GroupId, Instant, ReplicaId};
 
-/// The most that one look adds to a wait. The disk's threads stand still whenever the whole process does.
-const MAX_STEP: Duration = Duration::from_millis(500);
+use crate::limits::read_watch::MAX_STEP;
 
 #[derive(Default)]
 pub(crate) struct ReadWatch {

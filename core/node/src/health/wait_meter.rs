@@ -9,12 +9,7 @@ use std::time::Duration;
 use tallyport_model::health::{NodeMetrics, Waits};
 use tallyport_placement::slow_nodes::ACTIVE_LOG_RATE;
 
-/// What a request is taken to wait while its worker is full. The true wait says more about how soon the
-/// excess is refused than about the worker.
-const WAIT_WHEN_FULL: Duration = Duration::from_millis(300);
-
-/// A worker is starved if it is denied its core for this percentage of its turns' time.
-const STARVED_PERCENT: u8 = 33;
+use crate::limits::wait_meter::{STARVED_PERCENT, WAIT_WHEN_FULL};
 
 /// What waits outside a turn, as that ends.
 #[derive(Clone, Copy, Default)]
@@ -95,6 +90,11 @@ impl WaitMeter {
             }
         }
         Duration::ZERO
+    }
+
+    /// Whether the worker was full for a quarter of the last interval.
+    pub fn was_full(&self) -> bool {
+        self.last.admission.get() >= WAIT_WHEN_FULL / 4
     }
 
     pub fn waits(&self) -> Waits {

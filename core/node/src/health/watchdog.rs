@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use tallyport_model::Instant;
 
-/// A shard that has been turning writes away counts as stalled for this long after the last,
-/// because its clients may be backing off.
-const DEMAND_TTL: Duration = Duration::from_secs(5);
+use crate::limits::watchdog::DEMAND_TTL;
 
 /// A leader's counters and queues at one moment.
 #[derive(Debug, Clone, Copy, Default)]

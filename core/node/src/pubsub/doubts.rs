@@ -12,8 +12,8 @@ use tallyport_model::{
     step::{Op, Step},
 };
 
-/// The reads go together, so many transactions in doubt close a subscriber about as often as one.
-const READ_INTERVAL: Duration = Duration::from_secs(1);
+use crate::limits::doubts::READ_INTERVAL;
+
 /// No driver's tickets come near these.
 const FIRST_TICKET: u64 = u64::MAX << 32;
 

@@ -8,11 +8,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 
 use tallyport_model::{
-    Address, Blob, Endpoint, HashMap, Instant, NodeId, Slot, Threshold, Timestamp, coverage,
+    Address, Blob, Endpoint, HashMap, Instant, NodeId, Slot, Timestamp, coverage,
     placement::ShardMap,
     pubsub::{Message, PubSubOp, Rank, RoundId, Stage, TxnName},
     request::{Answer, Outcome, Request, Ticket},
@@ -20,27 +19,14 @@ use tallyport_model::{
 };
 
 use super::{Doubts, heartbeat_interval, tally::Tally};
-use crate::{Effect, router::Router};
-
-/// A round takes no further op once it has so many, or so many bytes.
-const ROUND_OPS: Threshold = Threshold::new(256, 2);
-const ROUND_BYTES: usize = 256 << 10;
-/// Further requests are refused while this much is waiting.
-const MAX_WAITING_BYTES: usize = 4 << 20;
-/// A round is sent again after this long, and then at intervals that double up to the second.
-const FIRST_RESEND: Duration = Duration::from_millis(10);
-const LONGEST_RESEND: Duration = Duration::from_millis(80);
-/// A node that has said nothing of a round for this long is not waited for until it speaks again.
-const SILENCE: Duration = Duration::from_millis(400);
-/// Such a node is sent an empty round this often, from which it learns what it has missed.
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// Each link keeps a copy of what it is sent. So a round is not sent again to a node that has left this
-/// much unanswered, and a silent node is sent nothing but probes beyond the second.
-const MAX_RESENT_BYTES: usize = 512 << 10;
-const MAX_BYTES_FOR_SILENT: usize = 64 << 10;
-/// A request waits for its rounds for this long, and at most until the second has passed since it began.
-const PATIENCE: Duration = Duration::from_secs(1);
-const ANSWER_WITHIN: Duration = Duration::from_millis(2500);
+use crate::{
+    Effect,
+    limits::publisher::{
+        ANSWER_WITHIN, FIRST_RESEND, LONGEST_RESEND, MAX_BYTES_FOR_SILENT, MAX_RESENT_BYTES,
+        MAX_WAITING_BYTES, PATIENCE, PROBE_INTERVAL, ROUND_BYTES, ROUND_OPS, SILENCE,
+    },
+    router::Router,
+};
 
 /// The ticket of ops for which no request waits.
 const NOBODY: Ticket = Ticket(u64::MAX);

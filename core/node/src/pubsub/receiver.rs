@@ -1,6 +1,6 @@
 //! Serves each round at most once and in order, and notices one that it has missed, or a sender that has stopped.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tallyport_model::{
     HashMap, Instant, Timestamp, coverage,
@@ -10,17 +10,7 @@ use tallyport_model::{
 };
 
 use super::heartbeat_interval;
-
-/// A sender that has been quiet for this long has no round left in the network, and may be forgotten.
-const SENDER_LIFETIME: Duration = Duration::from_secs(3600);
-/// A sender that so many checks in a row find silent may have died with messages. They are counted, and not
-/// timed, since this worker may stand still.
-const SILENT_CHECKS: u8 = 4;
-/// A missed round's age is measured by its sender's clock and counted back on ours. Each may be a tenth off,
-/// so the age is cut by this fraction, or the gap could seem to precede a subscription that it followed.
-const DRIFT_DIVISOR: u64 = 5;
-/// Timestamps that gain this much on our clock at once may show that the clock has stood still.
-const LEAP: Duration = Duration::from_millis(200);
+use crate::limits::receiver::{DRIFT_DIVISOR, LEAP, SENDER_LIFETIME, SILENT_CHECKS};
 
 /// The subscribers of a whole node, which all of its workers share.
 pub trait Subscribers: Send + Sync {
@@ -157,7 +147,7 @@ impl Receiver {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Mutex;
+    use std::{sync::Mutex, time::Duration};
 
     use super::*;
 

@@ -5,9 +5,7 @@ use tallyport_model::{
     step::{Output, Reason},
 };
 
-/// A listing returns at most so many names for the whole cluster, of so many bytes in all.
-const MAX_LISTED_NAMES: usize = 250_000;
-const MAX_LISTED_BYTES: usize = 8 << 20;
+use crate::limits::pubsub_tally::{MAX_LISTED_BYTES, MAX_LISTED_NAMES};
 
 pub(super) enum Tally {
     Count(i64),

@@ -27,14 +27,11 @@ use tallyport_replication::{Followed, News};
 use tallyport_shard::{self as shard, Leader, Standby};
 
 use crate::{
-    Counters, Effect, QuickLoad, Stop, context::WorkerContext, worker_message::WorkerReport,
+    Counters, Effect, QuickLoad, Stop,
+    context::WorkerContext,
+    limits::leader_state::{QUICK_LOAD_BYTES, ROW_COST},
+    worker_message::WorkerReport,
 };
-
-/// A leader's loads are served on the worker's own thread until they have cost this much, counting
-/// each row as so many bytes more than it holds. The rest go to the disk's threads, which ends the
-/// turn for a request that needs a great many.
-const QUICK_LOAD_BYTES: usize = 16 << 20;
-const ROW_COST: usize = 2 << 10;
 
 pub(crate) struct LeaderState {
     group: GroupId,

@@ -17,7 +17,7 @@
 //! The leader serves all the while, and waits for `Ready` only so long. A transferee that is not ready
 //! is elected all the same, with whatever it has.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use tallyport_model::{
     Address, Endpoint, HashSet, Instant, Message, NodeId, ReplicaId, coverage,
@@ -27,21 +27,13 @@ use tallyport_model::{
 };
 
 use super::Replica;
-use crate::context::WorkerContext;
-
-/// How often the leader tells its transferee to prepare.
-const REMINDER_INTERVAL: Duration = Duration::from_millis(50);
-/// How long the transferee goes on without being told again.
-const WARMUP_TIMEOUT: Duration = Duration::from_millis(500);
-/// A worker's transferees together load this many keys this often, which leaves it time for requests.
-const WARMUP_BATCH_KEYS: usize = 32;
-const WARMUP_BATCH_INTERVAL: Duration = Duration::from_millis(4);
-/// A worker that is never idle waits this many times as long again, since requests come first.
-const BUSY_SLOWDOWN: f32 = 8.0;
-/// A leader that waits for its core costs its callers more than a cold cache would, so it waits only this long.
-const WEAK_LEADER_PATIENCE: Duration = Duration::from_millis(400);
-/// Any further callers learn of the leader transfer when they next call.
-const MAX_CALLERS: usize = 4096;
+use crate::{
+    context::WorkerContext,
+    limits::leader_transfer::{
+        BUSY_SLOWDOWN, MAX_CALLERS, REMINDER_INTERVAL, WARMUP_BATCH_INTERVAL, WARMUP_BATCH_KEYS,
+        WARMUP_TIMEOUT, WEAK_LEADER_PATIENCE,
+    },
+};
 
 /// The leader's side.
 pub(super) struct OutgoingTransfer {

@@ -4,14 +4,9 @@
 //! then waits for a share of a round trip, which between machines is long. So beyond the first few,
 //! another may begin once the last has been out for a while. Raft's tuning sets the most.
 
-use std::time::Duration;
-
 use tallyport_model::Instant;
 
-/// This many may be in flight however close together they begin.
-const UNSPACED: u64 = 2;
-/// A busy link to a follower is written about once a millisecond, so much closer would gain nothing.
-const SPACING: Duration = Duration::from_micros(800);
+use crate::limits::pipelining::{SPACING, UNSPACED};
 
 /// Spaces out one leader's entries, or its rounds.
 #[derive(Default)]

@@ -5,7 +5,7 @@
 //! has no leader and holds up no other work. It is held back until the disk has all that the replica
 //! knows, since a write that is stalled will still take effect.
 
-use std::{mem::discriminant, time::Duration};
+use std::mem::discriminant;
 
 use tallyport_model::{
     Address, Endpoint, GroupId, Instant, Message, NodeId, SlotMap,
@@ -20,15 +20,11 @@ use tallyport_replication::LogState;
 use tallyport_shard::{Barrier, Leader, LogScan};
 
 use super::Replica;
-use crate::{Effect, context::WorkerContext};
-
-const PAGE_BYTES: usize = 1 << 20;
-const PAGE_ENTRIES: u64 = 4096;
-/// A shard that cannot commit must not stop the recovery of others. So once a run has asked this
-/// often, at most once a second, it is given what there is.
-const MAX_ASKS: u32 = 20;
-/// An inspection that is not asked for again within this time is no longer wanted.
-const HOLD_LIMIT: Duration = Duration::from_secs(10);
+use crate::{
+    Effect,
+    context::WorkerContext,
+    limits::quorum_recovery::{HOLD_LIMIT, MAX_ASKS, PAGE_BYTES, PAGE_ENTRIES},
+};
 
 /// An inspection that is waiting for the replica's log to be complete.
 pub(super) struct HeldInspection {

@@ -42,6 +42,7 @@ impl<T> ByGroup<T> {
     pub fn insert(&mut self, group: GroupId, value: T) {
         let place = self.search(group).expect_err("the group is new");
         self.entries.insert(place, (group, value));
+        assert!(self.entries.len() < u16::MAX.into(), "a place would be taken for none");
         self.places.resize(self.places.len().max(index_of(group) + 1), u16::MAX);
         self.renumber_from(place);
     }

@@ -15,8 +15,7 @@ use tallyport_model::{
 };
 use tallyport_replication::Group;
 
-/// Among this many nodes, each is a voter of every group.
-const ALL_ARE_WITNESSES: usize = 3;
+use crate::limits::lost_writes::ALL_ARE_WITNESSES;
 
 pub(super) struct LostWrites {
     counts: Arc<SyncCounts>,

@@ -7,17 +7,10 @@ use tallyport_model::{
     Address, Endpoint, HashMap, NodeId,
     frame::{FramePool, OpenFrame, Route, WorkerId},
     records::Encode,
-    transport::{Handling, QueueLimits},
+    transport::Handling,
 };
 
-/// Only a frame of one message may be large.
-const FULL_BYTES: usize = QueueLimits::SERVER.large_message;
-/// The sizes of nodes that have left are forgotten once this many are known.
-const MOST_UNLIKE_NODES: usize = 1 << 14;
-
-/// With so many frames open, all are closed. The table of their places is then half full.
-const MOST_OPEN: usize = u8::MAX as usize;
-const SLOT_BITS: u32 = 9;
+use crate::limits::router_post::{FULL_BYTES, MOST_OPEN, MOST_UNLIKE_NODES, SLOT_BITS};
 
 /// Whom a frame is for: a node, and one of its workers together with whether the frame is for control.
 type Key = (NodeId, u32);

@@ -2,15 +2,16 @@
 
 use tallyport_model::{placement, transport};
 
-use super::{IN_FLIGHT_DIVISOR, Worker};
+use super::Worker;
 use crate::{
-    admission::pressure::cluster_scale, context::WorkerContext, worker_message::SupervisorCommand,
+    admission::pressure::cluster_scale,
+    context::WorkerContext,
+    limits::{
+        commands::{BURST_DIVISOR, MIN_LOG_BYTES},
+        worker::IN_FLIGHT_DIVISOR,
+    },
+    worker_message::SupervisorCommand,
 };
-
-const MIN_LOG_BYTES: usize = 2 << 20;
-/// One replica's backlog may take this fraction of the logs' memory, so that a shard with a hot key
-/// outlasts a pause of the engine for as long as the others do.
-const BURST_DIVISOR: usize = 3;
 
 impl Worker {
     /// A turn sends a packet to each node that leads a shard, so its fixed cost grows with their number,

@@ -22,10 +22,12 @@ use super::{
     Worker,
     waves::{Arrival, Run, Waves},
 };
-use crate::{QuickLoad, replica, replica::Replica, router::Router};
-
-/// The most records whose keys are fetched together.
-const LOOK_AHEAD: usize = 32;
+use crate::{
+    QuickLoad,
+    limits::deliver::LOOK_AHEAD,
+    replica::{self, Replica},
+    router::Router,
+};
 
 type Views<T> = SmallVec<[Option<T>; LOOK_AHEAD]>;
 
@@ -70,6 +72,9 @@ impl Worker {
         for frame in frames {
             let (router, route, stamp) = (&mut self.ctx.router, frame.route(), frame.stamp());
             records = records.saturating_add(frame.record_count() as u32);
+            if stamp.debts != Default::default() {
+                router.debts.hear(stamp.debts, router.now());
+            }
             // Nothing but its clocks is news.
             // mutant: usual_frame
             if is_calm
@@ -200,6 +205,11 @@ impl Worker {
 
     #[inline(never)]
     fn deliver_raft(&mut self, run: Run) {
+        for Arrival { record, .. } in run.clone() {
+            if record.handling().contains(Handling::APPEND) {
+                self.replica_set.prefetch_entry(record.group(), record.size());
+            }
+        }
         for arrival @ Arrival { frame, record } in run {
             let sender = frame.route().from.node;
             let is_taken = record.is_between_peers()

@@ -17,23 +17,18 @@ use tallyport_model::{
 
 use super::{Worker, deliver::Bound};
 use crate::{
-    Effect, Input, QuickLoad, admission::next_read::Part, context::WorkerContext,
-    health::wait_meter::TurnWaits, replica::Replica, worker_message::WorkerReport,
+    Effect, Input, QuickLoad,
+    admission::next_read::Part,
+    context::WorkerContext,
+    health::wait_meter::TurnWaits,
+    limits::worker_turn::{DENIAL_MEMORY, LONGEST_BACKLOG, MAX_PASSES, OFTEN_DENIED},
+    replica::Replica,
+    worker_message::WorkerReport,
 };
-
-/// How many times in a row a worker's parts may answer each other. What is left waits for the
-/// next turn, so that no exchange can keep the worker from its inputs.
-const MAX_PASSES: usize = 8;
-
-/// No longer a wait in the backlog stretches a shard's timeouts.
-const LONGEST_BACKLOG: Duration = Duration::from_millis(500);
-/// A worker whose work waits this long for a core is late on all of its links, for about so long.
-const OFTEN_DENIED: Duration = Duration::from_millis(5);
-const DENIAL_MEMORY: Duration = Duration::from_secs(3);
 
 /// All that lies outside a worker: its clocks, its disk, its peers and its clients.
 pub trait Surroundings {
-    /// Reads the monotonic clock and the wall clock afresh. The wall clock may jump either way.
+    /// Reads the monotonic clock and the wall clock afresh, at one moment. The wall clock may jump either way.
     fn clocks(&self) -> (Instant, Timestamp);
 
     /// The processor time that the worker has used so far. It is asked a few times a second.
@@ -77,8 +72,8 @@ pub trait Surroundings {
 impl Worker {
     /// Does everything that the inputs and the time call for. The turn began at `now`.
     pub fn turn(&mut self, outside: &mut impl Surroundings, now: Instant) {
-        let (_, wall) = outside.clocks();
-        self.ctx.router.clock.set_wall(now, wall);
+        let (present, wall) = outside.clocks();
+        self.ctx.router.clock.set_wall(present, wall);
         self.backlog.begin_turn(now);
         if let Some(metrics) = self.sample_metrics(now, &|| outside.cpu_time()) {
             outside.note_metrics(metrics, now);
@@ -103,10 +98,10 @@ impl Worker {
         let has_input = outside.collect(now);
         if has_input {
             // The clocks are read once the input has arrived, so that no script is told an earlier
-            // time than a write before it was.
+            // time than a write before it was, and no node an earlier time than that of its question.
             let (present, wall) = outside.clocks();
             self.notice_standstill(present);
-            self.ctx.router.clock.set_wall_after_input(wall);
+            self.ctx.router.clock.set_wall_after_input(present, wall);
             outside.hand_over(self, now);
             self.deliver_arrived(Bound::Applies, &mut |group, query| {
                 outside.try_load(group, query)
@@ -119,7 +114,8 @@ impl Worker {
     fn work(&mut self, outside: &mut impl Surroundings, now: Instant) {
         // An answer lets its client's next pipelined call start, in time for this turn's packets.
         loop {
-            self.ctx.router.clock.set_wall_after_input(outside.clocks().1);
+            let (present, wall) = outside.clocks();
+            self.ctx.router.clock.set_wall_after_input(present, wall);
             self.run_parts(now, &mut |group, query| outside.try_load(group, query));
             outside.carry_out(self.effects(), now);
             self.ctx.router.seal_others(|frame| outside.send(frame, now));
@@ -150,8 +146,10 @@ impl Worker {
         cpu_time: &dyn Fn() -> Duration,
     ) -> Option<NodeMetrics> {
         let WorkerContext { metrics_sampler, router, coordinator_host, tuning, .. } = &mut self.ctx;
-        router.pressure =
-            coordinator_host.coordinator.relievable(self.pressure_meter.pressure(now), now);
+        router.pressure = (coordinator_host.coordinator)
+            .relievable(self.pressure_meter.pressure(now), now)
+            .max(self.pressure_meter.least_pressure(router.backlog, now));
+        coordinator_host.coordinator.set_debt(router.debts.worst(now));
         let cpu_time = || {
             let used = cpu_time();
             self.pressure_meter.note_cpu_time(used);

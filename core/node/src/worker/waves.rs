@@ -16,8 +16,7 @@ use tallyport_model::{
     },
 };
 
-/// At most this many records are put in order together.
-const MOST_RECORDS: usize = 128;
+use crate::limits::worker_waves::MOST_RECORDS;
 
 const RAFT: [u8; 4] = RaftRef::KINDS;
 const REPLIES: [u8; 6] = [

@@ -14,12 +14,10 @@ use tallyport_model::{
 use super::Agent;
 use crate::{
     layout::{self, Shape},
+    limits::forming::FAN_OUT,
     settings::objection_to_replicas,
     startup::bootstrap::{self, Bootstrap, Outcome},
 };
-
-/// How many nodes each node passes the first map on to.
-const FAN_OUT: usize = 8;
 
 impl Agent {
     /// Starts an `init`, or attaches the request to the attempt that an earlier request started.

@@ -15,14 +15,11 @@ use tallyport_model::{
 
 use super::Agent;
 use crate::{
-    Effect, Stop, quorum_recovery,
+    Effect, Stop,
+    limits::agent_maps::{DECLARED_LOST_TIMEOUT, STARTUP_WITNESSES},
+    quorum_recovery,
     startup::bootstrap::{self, Outcome},
 };
-
-/// How many members a node tells that it has started, in case it has been declared lost.
-const STARTUP_WITNESSES: usize = 8;
-/// How long a node that has been declared lost may take to write that down before it stops.
-const DECLARED_LOST_TIMEOUT: Duration = Duration::from_millis(200);
 
 impl Agent {
     /// Lost nodes that return together could elect leaders among themselves, so a node speaks to

@@ -18,11 +18,9 @@ use crate::{
     Tuning,
     cells::{CellMember, cell_count, divide},
     layout,
+    limits::cell_balance::MOVES_PER_ROUND,
     worker_loads::WorkerLoads,
 };
-
-/// How many shards may change cells in one round, since each means looking at every shard.
-const MOVES_PER_ROUND: usize = 256;
 
 /// Brings the map's cells up to date.
 pub(super) fn arrange(cluster_load: &ClusterLoad, map_store: &mut MapStore, tuning: &Tuning) {

@@ -12,20 +12,14 @@ use tallyport_model::{
 use super::{
     liveness::{GroupState, Liveness},
     map_store::MapStore,
-    room::Worker,
 };
 use crate::{
     failure_domain::FailureDomain,
+    limits::cluster_load::{GROWTH_TIME, SETTLING_TIME},
     place,
     sharing::{Sharing, is_worth_spreading},
     worker_loads::WorkerLoads,
 };
-
-/// The workers' reports show what a change of leader has done after this long.
-const SETTLING_TIME: Duration = Duration::from_secs(2);
-
-/// A disk that takes a replica from a full one must have room for its own growth in this time too.
-const GROWTH_TIME: Duration = Duration::from_secs(120);
 
 pub(super) struct NodeLoad {
     pub node: NodeId,
@@ -332,3 +326,6 @@ impl<'a> ClusterLoad<'a> {
         self.count(group, &map_store.draft().groups[&group]);
     }
 }
+
+/// A node, and the number of one of its workers.
+pub(super) type Worker = (NodeId, usize);

@@ -11,9 +11,8 @@ use super::{
     cluster_load::ClusterLoad,
     map_store::MapStore,
     moves::{other_failure_domains, start_move},
-    rebalance::steady_nodes_with_space,
 };
-use crate::layout::REPLICAS;
+use crate::{limits::layout::REPLICAS, planner::moves::steady_nodes_with_space};
 
 /// Looks for an exchange for one of these groups, and starts it.
 pub(super) fn spread_crowded_pairs(

@@ -15,10 +15,7 @@ use super::{
     cluster_load::ClusterLoad, map_store::MapStore, moves::prefer_leader, relief::Relief,
     room::Room,
 };
-use crate::successors;
-
-/// How many workers a search for a chain of transfers may visit.
-const CHAIN_SEARCH: usize = 16;
+use crate::{limits::leader_balance::CHAIN_SEARCH, successors};
 
 type Transfer = (GroupId, ReplicaId);
 /// The shards that each node is meant to lead.

@@ -26,9 +26,7 @@ use super::{
     liveness::SyncSeq,
     run_records::{RunRecord, RunRecords},
 };
-
-/// A node that is further behind gets the whole map.
-const KEPT_DELTAS: u64 = 128;
+use crate::limits::map_store::KEPT_DELTAS;
 
 /// The query with which a new leader of the map's group loads all of its rows.
 pub fn map_query() -> Query {
@@ -191,7 +189,8 @@ impl MapStore {
     /// Adds the group of a new shard. The same edit must record its split.
     pub fn add_group(&mut self, group: GroupId, assignment: Assignment) {
         let assignment = Arc::new(assignment);
-        self.draft.groups.insert(group, assignment.clone());
+        let old = self.draft.groups.insert(group, assignment.clone());
+        assert!(old.is_none(), "{group:?} is added to the map twice");
         self.edits.groups.insert(group, assignment);
     }
 
@@ -268,6 +267,7 @@ impl MapStore {
         let count = self.proposed.iter().take_while(|(entry, _)| *entry <= batch).count();
         let deltas: Vec<_> = self.proposed.drain(..count).map(|(_, delta)| delta).collect();
         for delta in &deltas {
+            assert_eq!(delta.base, self.committed.stamp, "a delta commits on another map");
             Arc::make_mut(&mut self.committed).apply(delta);
             self.history.push_back(delta.clone());
         }

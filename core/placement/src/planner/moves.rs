@@ -17,10 +17,11 @@ use super::{
     liveness::GroupState,
     map_store::MapStore,
 };
-use crate::{Tuning, failure_domain::FailureDomain, layout::REPLICAS};
-
-/// The space that a new replica must find, as a percentage of its size.
-const SPACE_FOR_REPAIR: u8 = 125;
+use crate::{
+    Tuning,
+    failure_domain::FailureDomain,
+    limits::{layout::REPLICAS, planner_moves::SPACE_FOR_REPAIR, rebalance::SPACE_FOR_BALANCE},
+};
 
 /// The node that should get the replica which replaces `replaced`, or is added if that is `None`.
 pub(super) fn best_target<'a>(
@@ -207,4 +208,15 @@ pub(super) fn withdraw(
 fn remove_from_target(assignment: &mut Assignment, replica: ReplicaId) {
     assignment.target.retain(|&other| other != replica);
     assignment.leaving.push(replica);
+}
+
+/// The nodes that could take the place of `replaced` merely for balance.
+pub(super) fn steady_nodes_with_space<'a>(
+    cluster_load: &'a ClusterLoad,
+    group: GroupId,
+    assignment: &'a Assignment,
+    replaced: ReplicaId,
+) -> impl Iterator<Item = &'a NodeLoad> {
+    nodes_with_space(cluster_load, group, assignment, Some(replaced))
+        .filter(move |it| it.is_steady && cluster_load.has_space(it, group, SPACE_FOR_BALANCE))
 }

@@ -10,14 +10,10 @@ use std::time::Duration;
 
 use tallyport_model::{Instant, NodeId};
 
-use crate::Tuning;
-
-/// This is shorter than a link stays open unused.
-const MAX_QUIET_PERIOD: Duration = Duration::from_secs(50);
-/// A quiet period that skips fewer reports than this is not granted.
-const MIN_REPORTS_SKIPPED: u32 = 4;
-/// With nothing left to look at, rounds of planning are this many times rarer.
-const IDLE_SLOWDOWN: u32 = 20;
+use crate::{
+    Tuning,
+    limits::quiescence::{IDLE_SLOWDOWN, MAX_QUIET_PERIOD, MIN_REPORTS_SKIPPED},
+};
 
 pub(super) struct Quiescence {
     /// When something last changed.

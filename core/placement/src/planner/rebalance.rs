@@ -18,20 +18,15 @@ use super::{
     cluster_load::{ClusterLoad, NodeLoad},
     exchange,
     map_store::MapStore,
-    moves::{nodes_with_space, other_failure_domains, start_move},
+    moves::{other_failure_domains, start_move, steady_nodes_with_space},
 };
 use crate::{
     Tuning,
     failure_domain::Overlaps,
+    limits::rebalance::BALANCE_BUDGET,
     place::{self, Place},
     worker_loads::{Level, WorkerLoads},
 };
-
-/// A round looks at only this many pairs of a group and a node, and the next round goes on from there.
-const BALANCE_BUDGET: usize = 8192;
-/// The space that a moved replica must find, as a percentage of its size. It is more than a repair
-/// needs, so that the move need not soon be undone.
-const SPACE_FOR_BALANCE: u8 = 200;
 
 /// Moves replicas to better places, looking at the groups from `cursor` on. Returns where to go on.
 pub(super) fn balance(
@@ -172,15 +167,4 @@ fn best_move(
         Some(Move { leader, from, to: best.node, score })
     });
     improvements.max_by_key(|it| it.score)
-}
-
-/// The nodes that could take the place of `replaced` merely for balance.
-pub(super) fn steady_nodes_with_space<'a>(
-    cluster_load: &'a ClusterLoad,
-    group: GroupId,
-    assignment: &'a Assignment,
-    replaced: ReplicaId,
-) -> impl Iterator<Item = &'a NodeLoad> {
-    nodes_with_space(cluster_load, group, assignment, Some(replaced))
-        .filter(move |it| it.is_steady && cluster_load.has_space(it, group, SPACE_FOR_BALANCE))
 }

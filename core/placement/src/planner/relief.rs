@@ -27,28 +27,15 @@ use super::{
     cluster_load::{ClusterLoad, NodeLoad},
     map_store::MapStore,
     rebalance::balance_stride,
-    room::{Room, Worker, queues},
+    room::{Room, queues},
 };
-
-/// A shard that serves fewer requests a second returns from a loan at once. It takes twice as many to be lent.
-const IDLE_RATE: u64 = 10;
-/// A shard has little to lose anywhere if it serves fewer requests a second than this, on a worker that is in
-/// turns for no more than this percentage of its time.
-const LIGHT_LOAD: (u64, u8) = (50, 25);
-/// How long a worker that has been relieved gains no leader, at first and at most.
-const FIRST_HOLD: Duration = Duration::from_secs(10);
-const LONGEST_HOLD: Duration = Duration::from_secs(300);
-/// The least for a weak one. A quota that a follower never reaches shows only when the worker leads again,
-/// and each such trial delays requests for a few seconds.
-const WEAK_HOLD: Duration = Duration::from_secs(30);
-/// The least if many other nodes have been relieved too.
-const HOLD_AMONG_MANY: Duration = Duration::from_secs(90);
-/// It must then lead each shard for this long before it gains another.
-const TRIAL: Duration = Duration::from_secs(4);
-/// A relapse multiplies that time by this.
-const RELAPSE_FACTOR: u32 = 3;
-/// To be relieved again is a relapse for this long after a hold, or for as long as the hold if that is more.
-const PROBATION: Duration = Duration::from_secs(60);
+use crate::{
+    limits::relief::{
+        FIRST_HOLD, IDLE_RATE, LIGHT_LOAD, LONGEST_HOLD, PROBATION, RELAPSE_FACTOR, TRIAL,
+        WEAK_HOLD,
+    },
+    planner::cluster_load::Worker,
+};
 
 /// What relief remembers between rounds. A new planner knows only which nodes the map calls weak.
 #[derive(Default)]

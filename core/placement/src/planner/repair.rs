@@ -23,13 +23,13 @@ use super::{
         replacement_in_place, start_move, withdraw,
     },
 };
-use crate::{Tuning, layout};
-
-/// Choosing a target means looking at every node, and the planner shares its thread with shards.
-/// So a round looks at only this many pairs of a group and a node, and the rest wait for the next.
-const REPAIR_BUDGET: usize = 65_536;
-/// A new replica is given up when its node has been down for this many times `down_timeout`.
-const NEW_REPLICA_TIMEOUTS: u32 = 5;
+use crate::{
+    Tuning, layout,
+    limits::{
+        layout::{REPLICAS, WITNESSED_FROM},
+        repair::{NEW_REPLICA_TIMEOUTS, REPAIR_BUDGET},
+    },
+};
 
 /// What a round of repairs leaves to be done.
 #[derive(Default)]
@@ -56,7 +56,7 @@ pub(super) fn repair(
     };
     // The map's group takes more than three voters only from nodes that are up, since a fourth makes it
     // weaker until it has a fifth. It gives up dead ones for which there is no other node.
-    let nodes = heard_within(tuning.down_timeout).max(active.clone().count().min(layout::REPLICAS));
+    let nodes = heard_within(tuning.down_timeout).max(active.clone().count().min(REPLICAS));
     let living = heard_within(tuning.dead_timeout);
     let factor = map_store.draft().replication_factor();
     let (mut repairs, mut needs) = (Repairs::default(), Vec::new());
@@ -82,7 +82,7 @@ pub(super) fn repair(
         let shortfall = wanted.saturating_sub(remaining.count());
         let replaced = assignment.target.iter().copied().filter(must_be_replaced).map(Some);
         // A group of three takes two more together, since a fourth voter alone makes it no stronger.
-        let at_once = if assignment.target.len() < layout::REPLICAS { 1 } else { 2 };
+        let at_once = if assignment.target.len() < REPLICAS { 1 } else { 2 };
         let added = (assignment.target.len()..wanted).take(at_once).map(|_| None);
         needs.extend(
             replaced.chain(added).map(|replaced| (group, shortfall, state.leader, replaced)),
@@ -118,7 +118,7 @@ pub(super) fn repair(
             }
             (None, Some(replaced))
                 if group == GroupId::MAP
-                    && assignment.target.len() > layout::REPLICAS.max(living)
+                    && assignment.target.len() > REPLICAS.max(living)
                     && !is_awaited_witness(cluster_load, assignment, replaced, living, tuning) =>
             {
                 coverage::reached("placement: the map's group shrinks");
@@ -153,7 +153,7 @@ fn is_awaited_witness(
 ) -> bool {
     let node_load = cluster_load.node_load(replica.node());
     let votes = |state: &GroupState| state.leading.membership.voters.contains(&replica);
-    [assignment.target.len(), living + 1] == [layout::WITNESSED_FROM; 2]
+    [assignment.target.len(), living + 1] == [WITNESSED_FROM; 2]
         && node_load.role == Role::Active
         && node_load.silence >= tuning.dead_timeout
         && cluster_load.state(GroupId::MAP).is_some_and(votes)

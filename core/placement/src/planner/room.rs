@@ -8,22 +8,12 @@ use std::time::Duration;
 use tallyport_model::{GroupId, HashMap, HashSet, NodeId, health::Waits, placement::ShardMap};
 
 use super::{cluster_load::ClusterLoad, waits::WaitHistory};
-
-/// A worker is weak once this many reports in a row have shown it.
-const WEAK_REPORTS: usize = 3;
-/// Each must show that it was denied a core for this much more of its time than the median worker is,
-/// and that its work waited this long for that.
-const EXCESS_DENIAL_PERCENT: u8 = 25;
-const LEAST_DENIAL: Duration = Duration::from_micros(500);
-/// If one node in this many has lately been relieved, and at least two, another must have been weak for most
-/// of half a minute before it is.
-const IN_TURN_DIVISOR: usize = 5;
-
-/// A worker that usually shows this wait for admission is full for a sixth of its time.
-const OVERLOAD_WAIT: Duration = Duration::from_millis(50);
-
-/// A node, and the number of one of its workers.
-pub(super) type Worker = (NodeId, usize);
+use crate::{
+    limits::planner_room::{
+        EXCESS_DENIAL_PERCENT, IN_TURN_DIVISOR, LEAST_DENIAL, OVERLOAD_WAIT, WEAK_REPORTS,
+    },
+    planner::cluster_load::Worker,
+};
 
 /// The shards that the map wants one worker to lead.
 #[derive(Default)]

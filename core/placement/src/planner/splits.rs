@@ -3,7 +3,7 @@
 //! A new shard begins on its parent's nodes, so its rows need not cross the network twice, and it is as
 //! well spread over zones as the parent. The planner then balances it like any other.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use tallyport_model::{
     GroupId, Instant, ReplicaId, Slot, SlotMap, Split, coverage,
@@ -12,27 +12,14 @@ use tallyport_model::{
 };
 
 use super::Planner;
-use crate::{Effect, outbox::Outbox};
-
-/// How many splits may be under way in the cluster, and on one node.
-const MAX_PENDING: usize = 32;
-const MAX_PENDING_PER_NODE: usize = 4;
-/// A node's splits together copy no more than this, unless it has only one.
-const MAX_BYTES_PER_NODE: u64 = 256 << 20;
-/// The planner makes no more shards than this by itself.
-const MAX_SHARDS: usize = 4096;
-/// Nor does it split a busy shard if there are so many times as many as the nodes need.
-const MAX_SURPLUS: usize = 4;
-/// Every node of a cluster this small holds every shard, so more shards would spread nothing.
-const FEW_NODES: usize = 3;
-/// No shard is too busy that serves fewer requests a second than this.
-const MIN_BUSY_RATE: u64 = 5000;
-/// How long a shard must have been too busy.
-const BUSY_FOR: Duration = Duration::from_secs(6);
-/// With few nodes, a split spreads work only among threads and is never undone, so a burst is not enough.
-const BUSY_FOR_WITH_FEW_NODES: Duration = Duration::from_secs(30);
-/// A shard's size includes the rows that it has given away until they are compacted.
-const SIZE_SETTLES_IN: Duration = Duration::from_secs(600);
+use crate::{
+    Effect,
+    limits::planner_splits::{
+        BUSY_FOR, BUSY_FOR_WITH_FEW_NODES, FEW_NODES, MAX_BYTES_PER_NODE, MAX_PENDING,
+        MAX_PENDING_PER_NODE, MAX_SHARDS, MAX_SURPLUS, MIN_BUSY_RATE, SIZE_SETTLES_IN,
+    },
+    outbox::Outbox,
+};
 
 /// What the planner remembers about shards that may need a split.
 #[derive(Default)]

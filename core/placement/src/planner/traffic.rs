@@ -5,10 +5,7 @@ use std::time::Duration;
 
 use tallyport_model::Instant;
 
-/// A rate is smoothed over about this many reports, so that a burst counts for little.
-const SMOOTHING: u32 = 8;
-/// The lasting rate is smoothed over this many, so that a swing of some seconds counts for little too.
-const LASTING_SMOOTHING: u32 = 64;
+use crate::limits::traffic::{LASTING_SMOOTHING, SMOOTHING};
 
 /// One shard's traffic.
 pub(super) struct Traffic {

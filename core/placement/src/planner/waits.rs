@@ -8,14 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{Instant, health::Waits};
 
-/// This many reports are kept.
-const REPORTS_KEPT: usize = 64;
-/// What is usual is judged by this many.
-pub(super) const RECENT_REPORTS: usize = 16;
-/// A wait that two of this many latest reports show is usual, however new it is.
-const LATEST: usize = 3;
-/// After a silence of this many intervals, the earlier reports say nothing about the present.
-const STALE_INTERVALS: u32 = 4;
+use crate::limits::planner_waits::{LATEST, RECENT_REPORTS, REPORTS_KEPT, STALE_INTERVALS};
 
 /// One node's latest reports, the newest first. Each has the waits of every worker.
 #[derive(Default)]

@@ -4,7 +4,10 @@
 //! If not, nothing else can be changing the map. One node then edits the newest copy that any
 //! survivor holds, and founds a new group for it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
@@ -15,14 +18,10 @@ use tallyport_model::{
 };
 
 use super::poll::{GroupState, Poll, is_quorum};
-use crate::layout::REPLICAS;
-
-/// A lost planner may have given out generations that no survivor heard of, so this many are skipped.
-const GENERATION_MARGIN: u16 = 16;
-
-/// A group remembers this many cuts. An old one stands for those that are forgotten, so files that have
-/// missed them all are kept, though they may hold nothing that was lost.
-const MAX_CUTS: usize = 32;
+use crate::limits::{
+    layout::REPLICAS,
+    quorum_recovery_plan::{GENERATION_MARGIN, MAX_CUTS},
+};
 
 pub(super) type Survivors = BTreeMap<(GroupId, ReplicaId), Survivor>;
 
@@ -246,16 +245,24 @@ pub(super) fn add_commits(plan: &mut RecoveryPlan, commits: &[(GroupId, Attempt,
 }
 
 /// Gives a commit that was found for one shard to every other rebuilt shard that holds an intent of that
-/// attempt. The ID's shard is left out, since only its own commit has the receipt.
+/// attempt. The ID's shard is left out, since only its own commit has the receipt, unless the anchor is
+/// given back its record. It could then get the same commit by pushing, at a time that nobody can foresee.
 pub(super) fn share_commits(plan: &mut RecoveryPlan, audits: &BTreeMap<GroupId, Audit>) {
     let found = rebuilds(plan).flat_map(|(_, it)| &it.commits);
     let shareable = |it: &Commit| Commit { receipt: None, relay: None, ..it.clone() };
     let found: BTreeMap<_, _> = found.map(|(attempt, it)| (*attempt, shareable(it))).collect();
+    // Any other commit that has a relay is for the ID's shard, and has the receipt.
+    let is_for_anchor = |it: &Commit| it.relay.is_some() && it.receipt.is_none();
+    let planned = rebuilds(plan).flat_map(|(_, it)| &it.commits);
+    let given_back: BTreeSet<_> =
+        planned.filter(|(_, it)| is_for_anchor(it)).map(|(attempt, _)| *attempt).collect();
     let findings =
         audits.iter().flat_map(|(&shard, it)| it.findings.iter().map(move |it| (shard, it)));
     let intents = findings.filter(|(_, it)| {
+        // mutant: given_back_commit_is_shared
+        let may_share = it.id.is_none() || given_back.contains(&it.attempt);
         // mutant: shared_commit
-        it.state == PartState::Pending && !it.writes.is_empty() && it.id.is_none()
+        it.state == PartState::Pending && !it.writes.is_empty() && may_share
     });
     let shared = intents
         .filter_map(|(shard, it)| Some((shard, it.attempt, found.get(&it.attempt)?.clone())));

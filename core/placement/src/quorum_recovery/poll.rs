@@ -12,10 +12,7 @@ use tallyport_model::{
 };
 
 use super::{CHANGED, waiting};
-use crate::outbox::Outbox;
-
-/// A node counts as silent once it has ignored this many rounds, which takes two seconds or more.
-const SILENT_ROUNDS: u32 = 10;
+use crate::{limits::quorum_recovery_poll::SILENT_ROUNDS, outbox::Outbox};
 
 #[derive(Default)]
 pub(super) struct Poll {

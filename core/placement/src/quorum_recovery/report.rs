@@ -9,6 +9,7 @@ use tallyport_model::{
     quorum_recovery::{
         AffectedTxn, Audit, Finding, LostNode, PartState, RecoveryPlan, RecoveryReport, ShardLoss,
         Survivor, TxnOutcome, TxnPart,
+        clauses::{abridge, as_clause},
     },
 };
 
@@ -52,12 +53,42 @@ pub(super) fn write(
         rebuilds_map: plan::map_founder(plan).is_some(),
         slots: map.slots_with(u16::MAX),
         shards: shards.collect(),
-        transactions: merge_findings(audits, &|shard, attempt| {
+        transactions: merge_findings(&with_late_writes(audits, plan), &|shard, attempt| {
             plan::commits_intent(plan, shard, attempt)
         }),
         omitted: audits.values().map(|audit| audit.omitted).sum(),
         clock_lead_ms: 0,
     }
+}
+
+/// Puts a script's writes in the place of each key that was lent to it, if any shard or coordinator knows them.
+fn with_late_writes(
+    audits: &BTreeMap<GroupId, Audit>,
+    plan: &RecoveryPlan,
+) -> BTreeMap<GroupId, Audit> {
+    let found = audits.values().flat_map(|audit| &audit.findings).map(|it| (it.attempt, &it.late));
+    let planned = plan::rebuilds(plan).flat_map(|(_, it)| &it.commits).map(|it| (it.0, &it.1.late));
+    let known =
+        found.chain(planned).filter_map(|(attempt, late)| Some((attempt, late.as_ref()?.steps()?)));
+    let (known, mut audits) = (BTreeMap::from_iter(known), audits.clone());
+    for finding in audits.values_mut().flat_map(|audit| &mut audit.findings) {
+        let Some(late) = known.get(&finding.attempt) else { continue };
+        let doubted = std::mem::take(&mut finding.maybe_repeated);
+        for (place, write) in std::mem::take(&mut finding.writes).into_iter().enumerate() {
+            let start = finding.writes.len();
+            match finding.loans.get(&place) {
+                Some(key) => {
+                    let on_key = late.iter().filter(|step| step.writes() && *step.key() == **key);
+                    finding.writes.extend(abridge(on_key.map(|step| as_clause(&step.to_step()))));
+                }
+                None => finding.writes.push(write),
+            }
+            if doubted.contains(&place) {
+                finding.maybe_repeated.extend(start..finding.writes.len());
+            }
+        }
+    }
+    audits
 }
 
 /// Joins what different shards found about the same transaction, in any of its attempts. An intent
@@ -171,6 +202,8 @@ mod tests {
             rebuilt: vec![GroupId(0)],
             id: None,
             writes: vec!["ADD k 1".into()],
+            loans: BTreeMap::new(),
+            late: None,
             maybe_repeated: BTreeSet::new(),
             may_be_resend: false,
             state,
@@ -195,6 +228,8 @@ mod tests {
             rebuilt: vec![GroupId(0)],
             id: None,
             writes: vec!["ADD k 1".into()],
+            loans: BTreeMap::new(),
+            late: None,
             maybe_repeated: BTreeSet::new(),
             may_be_resend: false,
             state,
@@ -221,6 +256,8 @@ mod tests {
                 rebuilt: vec![GroupId(0)],
                 id: None,
                 writes: vec!["ADD k 1".into(), "SET j 1".into()],
+                loans: BTreeMap::new(),
+                late: None,
                 maybe_repeated: [0].into(),
                 may_be_resend: false,
                 state: PartState::Pending,
@@ -250,6 +287,8 @@ mod tests {
                 rebuilt: vec![GroupId(0)],
                 id: None,
                 writes: vec!["ADD k 1".into()],
+                loans: BTreeMap::new(),
+                late: None,
                 maybe_repeated: BTreeSet::new(),
                 may_be_resend: true,
                 state: PartState::Aborted,
@@ -271,6 +310,8 @@ mod tests {
             rebuilt: vec![GroupId(0)],
             id: None,
             writes: vec!["ADD k 1".into()],
+            loans: BTreeMap::new(),
+            late: None,
             maybe_repeated: BTreeSet::new(),
             may_be_resend: false,
             state,
@@ -299,6 +340,8 @@ mod tests {
                 rebuilt: vec![GroupId(0)],
                 id: None,
                 writes: vec!["ADD k 1".into()],
+                loans: BTreeMap::new(),
+                late: None,
                 maybe_repeated: BTreeSet::new(),
                 may_be_resend: false,
                 state,
@@ -328,6 +371,8 @@ mod tests {
             rebuilt: vec![anchor, participant],
             id: None,
             writes: vec!["ADD b 1".into()],
+            loans: BTreeMap::new(),
+            late: None,
             maybe_repeated: BTreeSet::new(),
             may_be_resend: false,
             state: PartState::Pending,

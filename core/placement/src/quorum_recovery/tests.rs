@@ -9,7 +9,7 @@ use tallyport_model::{
         DiskDoubt, LeaderStatus, Participation, PendingSplit, Profile, Property, ReplicaReport,
         Splits,
     },
-    protocol::Commit,
+    protocol::{Commit, Relay},
     quorum_recovery::Survivor,
     quorum_recovery::{Finding, PartState, TxnOutcome, TxnSummary},
     replication::TERMS_PER_GENERATION,
@@ -356,6 +356,8 @@ fn an_intent_that_a_copy_of_its_record_commits_between_two_audits_is_not_listed_
         rebuilt: vec![GroupId(0)],
         id: None,
         writes: vec!["ADD k 1".into()],
+        loans: BTreeMap::new(),
+        late: None,
         maybe_repeated: BTreeSet::new(),
         may_be_resend: false,
         state,
@@ -402,6 +404,8 @@ fn a_survivors_intent_is_applied_and_listed_so_if_only_its_coordinator_remembers
         rebuilt: vec![GroupId(0)],
         id: None,
         writes: Vec::new(),
+        loans: BTreeMap::new(),
+        late: None,
         maybe_repeated: BTreeSet::new(),
         may_be_resend: false,
         state: PartState::Pending,
@@ -444,6 +448,8 @@ fn an_intent_is_listed_as_applied_only_if_the_plan_has_its_own_shards_commit() {
             rebuilt: vec![GroupId(0), GroupId(1)],
             id,
             writes: vec!["ADD k 1".into()],
+            loans: BTreeMap::new(),
+            late: None,
             maybe_repeated: BTreeSet::new(),
             may_be_resend: false,
             state: PartState::Pending,
@@ -458,6 +464,46 @@ fn an_intent_is_listed_as_applied_only_if_the_plan_has_its_own_shards_commit() {
         let plan = script.proposed.expect("it was accepted");
         let commits = Vec::from_iter(plan::rebuilds(&plan).map(|(_, it)| it.commits.len()));
         assert_eq!(commits[..2], [1, usize::from(state == PartState::Pending)]);
+    }
+}
+
+/// Shard 0's survivor has the ID and an open intent, and shard 1 is the anchor. Shard 2 has a copy of the
+/// record that no longer names shard 0. A copy that names nobody is not kept by the anchor.
+#[test]
+fn the_ids_shard_gets_a_commit_that_its_anchor_is_given_back() {
+    let attempt = Attempt::default();
+    let open = Finding {
+        attempt,
+        first_start: Some(attempt.start_ts),
+        is_committed: false,
+        fate: Some(TxnOutcome::InDoubt),
+        rebuilt: vec![GroupId(0), GroupId(1)],
+        id: Some("order-17".into()),
+        writes: vec!["ADD k 1".into()],
+        loans: BTreeMap::new(),
+        late: None,
+        maybe_repeated: BTreeSet::new(),
+        may_be_resend: false,
+        state: PartState::Pending,
+    };
+    let bare = Commit { at: Timestamp(1), receipt: None, relay: None, late: None };
+    for (unresolved, state) in
+        [(&[Slot(16_000)][..], PartState::Pending), (&[], PartState::Aborted)]
+    {
+        let record = Commit { relay: Relay::to_others(Slot(8_000), unresolved), ..bare.clone() };
+        let with_copy = Audit { commits: vec![(GroupId(1), attempt, record)], ..Audit::default() };
+        let mut script = Script::with_shards(3, &[3, 4, 5]);
+        script.healthy = [(GroupId(2), vec![with_copy])].into();
+        script.survivors_audit = Audit { findings: vec![open.clone()], ..Audit::default() };
+        let listed = script.listing(&[3, 4, 5]).transactions.remove(0);
+        assert_eq!((listed.parts[0].shard, listed.parts[0].state), (0, state));
+        assert_eq!(listed.fate, TxnOutcome::InDoubt, "the receipt is lost either way");
+
+        script.ask(&[3, 4, 5], true);
+        let plan = script.proposed.expect("it was accepted");
+        let rebuild = plan.groups[&GroupId(0)].rebuild.as_ref().expect("it has lost its majority");
+        let expected = (state == PartState::Pending).then(|| (attempt, bare.clone()));
+        assert_eq!(rebuild.commits, Vec::from_iter(expected));
     }
 }
 

@@ -12,7 +12,7 @@
 //! Disks that are known to be old may have users who have since been deleted. If only an absent member
 //! could say, every user is switched off but the one who gave the word.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use fastrand::Rng;
 use tallyport_model::{
@@ -22,15 +22,17 @@ use tallyport_model::{
     placement::{AdminAnswer, DiskDoubt, Message, Participation, ReplicaReport, Role, ShardMap},
 };
 
-use super::{Phase, ROUND_INTERVAL, Run, plan, waiting};
-use crate::{Tuning, heartbeater::Heartbeater, local_map_store::Record, outbox::Outbox};
-
-/// The pause after an attempt that has not ended the wait.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A replica that is going to wait has said so this long after its node started.
-const STARTUP_DELAY: Duration = Duration::from_secs(2);
-/// A command that has not asked again for this long has been interrupted.
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
+use super::{Phase, Run, plan, waiting};
+use crate::{
+    Tuning,
+    heartbeater::Heartbeater,
+    limits::{
+        quorum_recovery::ROUND_INTERVAL,
+        quorum_recovery_trust::{COMMAND_TIMEOUT, RETRY_DELAY, STARTUP_DELAY},
+    },
+    local_map_store::Record,
+    outbox::Outbox,
+};
 
 pub(crate) struct Trust {
     word: Option<Word>,

@@ -9,12 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tallyport_model::Instant;
 
-/// Each test that is answered promptly is followed by one this many times as large.
-const GROWTH: usize = 4;
-/// The first test is this fraction of the largest.
-const FIRST_DIVISOR: usize = GROWTH.pow(3);
-/// A test that was answered late is followed by a pause this many times as long as the delay.
-const PAUSE_FACTOR: u32 = 100;
+use crate::limits::bandwidth_test::{FIRST_DIVISOR, GROWTH, PAUSE_FACTOR};
 
 pub struct BandwidthTest {
     max_bytes: usize,

@@ -7,41 +7,12 @@ use tallyport_model::{
     health::{Cause, Micros, NodeMetrics, Slowness},
 };
 
-/// A round trip is late if it exceeds twice the other neighbours' by this much.
-const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(30);
-/// A node is starved if its inputs wait twice as long as its neighbours' and this much more.
-const STARVATION_MARGIN: Duration = Duration::from_millis(150);
-/// A synced write is late if it exceeds three times the other neighbours' by this much.
-const SYNC_MARGIN: Duration = Duration::from_millis(10);
-/// A node loses packets if it retransmits three times the other neighbours' share and 2% more.
-const LOSS_MARGIN_MILLIONTHS: u64 = 20_000;
-/// The network itself is full if this many of the other nodes each retransmit that many millionths.
-const COMMON_LOSS: (usize, u64) = (3, 2500);
-/// Round trips that differ by no more than this are taken to be the same.
-const SPREAD_MARGIN: Duration = Duration::from_millis(2);
-/// A message may wait for this many of a busy node's turns: on its way in, between threads and out.
-const TURNS_WAITED: u32 = 4;
-/// TCP's slow start takes about this many round trips over a padded ping.
-const SLOW_START_ROUND_TRIPS: u32 = 10;
-
-/// A neighbour is suspected once it has been late in 4 of the last 6 periods, or very late in 3, so
-/// that one long pause is not enough.
-const SUSPECT_AT: (usize, usize) = (4, 6);
-const VERY_LATE: Duration = Duration::from_millis(90);
-/// So is one whose every answer has been very late for this many periods running. Hot keys sell
-/// nothing meanwhile, and each period's backlog takes more than two others to clear.
-const DELAYED_PERIODS: usize = 2;
-/// Any disk that takes heavy writing has spells of long syncs, so it is given as long as the five seconds
-/// allow within which a slow node must lose its leaders.
-const HEAVY_DISK_PERIODS: usize = 7;
-/// It stays so while it has been late in 2 of the last 12, or once with padding.
-const KEEP_SUSPECTING_AT: (usize, usize) = (2, 12);
-/// A suspect that has been on time for this many periods may give its place to another neighbour.
-const WELL_PERIODS: usize = 3;
-/// A suspect's bandwidth is tested after this many periods in which it was neither late nor tested.
-const PERIODS_BETWEEN_TESTS: usize = 3;
-/// After this long with no other evidence, a narrow link is given work again, which it may well carry.
-const BANDWIDTH_TEST_TTL: Duration = Duration::from_secs(300);
+use crate::limits::lateness::{
+    BANDWIDTH_TEST_TTL, COMMON_LOSS, DELAYED_PERIODS, HEAVY_DISK_PERIODS, KEEP_SUSPECTING_AT,
+    LOSS_MARGIN_MILLIONTHS, PERIODS_BETWEEN_TESTS, ROUND_TRIP_MARGIN, SLOW_START_ROUND_TRIPS,
+    SPREAD_MARGIN, STARVATION_MARGIN, SUSPECT_AT, SYNC_MARGIN, TURNS_WAITED, VERY_LATE,
+    WELL_PERIODS,
+};
 
 /// One neighbour's answers in one period.
 #[derive(Clone, Copy)]
@@ -154,6 +125,26 @@ pub fn common_wait(others: impl Iterator<Item = NodeMetrics>) -> Duration {
 pub fn starvation(own: NodeMetrics, usual: Duration) -> Option<Slowness> {
     let slowness = Slowness { cause: Cause::Pauses, measured: own.starved, others: usual.into() };
     (own.starved.get() > 2 * usual + STARVATION_MARGIN).then_some(slowness)
+}
+
+/// Whether a node keeps pausing while its `neighbours` do not, and even its quickest round trips to them are long.
+///
+/// A host that takes most cores also starves the machine's network, so its workers may have little to do.
+/// Its neighbours then allow for too much, since they take its links' delays for congestion.
+pub fn isolation(
+    own: NodeMetrics,
+    neighbours: impl Iterator<Item = (NodeMetrics, Option<Sample>)> + Clone,
+) -> Option<Slowness> {
+    let usual = median(neighbours.clone().map(|(metrics, _)| metrics.paused.get()))?;
+    let round_trip = median(neighbours.filter_map(|(_, sample)| Some(sample?.quickest)));
+    // mutant: isolated_node_hands_over
+    let is_isolated = round_trip.is_none_or(|it| it >= VERY_LATE)
+        && own.paused.get() > 3 * usual + 2 * ROUND_TRIP_MARGIN;
+    is_isolated.then_some(Slowness {
+        cause: Cause::Pauses,
+        measured: own.paused,
+        others: usual.into(),
+    })
 }
 
 /// A node's own measure of its pauses stays clear when load makes every round trip long.

@@ -9,22 +9,12 @@ use tallyport_model::{
     transport::TokenBucket,
 };
 
-use super::MESSAGE_TTL;
-
-/// How long a node stays slow after its neighbours have stopped suspecting it. The wait
-/// doubles with each relapse, so a fault that comes and goes, or shows only under load, moves the
-/// leaders ever more rarely.
-const FIRST_HOLD_DOWN: Duration = Duration::from_secs(3);
-const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(300);
-/// The same kind of trouble within this time of a recovery is a relapse.
-const RELAPSE_INTERVAL: Duration = Duration::from_secs(60);
-/// Each hold-down that ends early is paid for from this. The neighbour may be slow from the very load
-/// that it took over, which would otherwise go round the nodes as fast as it could be noticed.
-const EARLY_ENDS: TokenBucket = TokenBucket::new(3, Duration::from_secs(600));
-
-/// A node that has found itself starved in this many periods running needs nobody's word for it. Its
-/// neighbours would take its delays for work, or get no answers to judge.
-const STARVED_PERIODS: usize = 3;
+use crate::limits::{
+    slow_nodes::MESSAGE_TTL,
+    slow_state::{
+        EARLY_ENDS, FIRST_HOLD_DOWN, LONGEST_HOLD_DOWN, RELAPSE_INTERVAL, STARVED_PERIODS,
+    },
+};
 
 pub struct SlowState {
     /// The latest from each neighbour, and when it came.

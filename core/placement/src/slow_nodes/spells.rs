@@ -7,10 +7,7 @@ use std::time::Duration;
 
 use tallyport_model::Instant;
 
-/// A spell lasts for at least this many periods, as it takes for a suspicion.
-const SPELL_PERIODS: usize = 3;
-/// A spell is remembered for between one and two of these.
-const MEMORY: Duration = Duration::from_secs(45);
+use crate::limits::spells::{MEMORY, SPELL_PERIODS};
 
 #[derive(Default)]
 pub struct Spells {

@@ -27,13 +27,9 @@ use tallyport_model::{
 use crate::{
     Tuning,
     layout::{self, Shape},
+    limits::bootstrap::{ATTEMPT_TIMEOUTS, MAX_ADDRESSES},
     outbox::Outbox,
 };
-
-/// Further addresses make `init` refuse, since it could not ask them all.
-const MAX_ADDRESSES: usize = 16_384;
-/// An attempt starts afresh after this many times `init_timeout`, to forget nodes that have gone.
-const ATTEMPT_TIMEOUTS: u32 = 6;
 
 pub(crate) const ALREADY_FORMED: &str =
     "a cluster already exists; to add a node, just start it with --join";

@@ -13,12 +13,11 @@ use std::{
 
 use tallyport_model::{GroupId, Instant, NodeId, placement::Message, transport};
 
-use crate::{local_map_store::Record, outbox::Outbox};
-
-/// A `Hello` from any further node is not remembered.
-const MAX_GREETERS: usize = 8192;
-/// A node that misses this many of its `Hello`s in a row is forgotten.
-const FORGET_AFTER_GREETINGS: u32 = 25;
+use crate::{
+    limits::discovery::{FORGET_AFTER_GREETINGS, MAX_GREETERS},
+    local_map_store::Record,
+    outbox::Outbox,
+};
 
 pub(crate) struct Discovery {
     join: Vec<String>,

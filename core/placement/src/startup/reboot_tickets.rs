@@ -6,7 +6,7 @@
 //! The peer keeps the ticket only in memory, where no copy reaches, and honours it for one run. So of all
 //! the copies of that disk, one at most goes on without claiming a new incarnation.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use tallyport_model::{
@@ -16,9 +16,7 @@ use tallyport_model::{
     placement::{Message, ShardMap, TicketMessage},
 };
 
-use crate::{Effect, RunStatus, outbox::Outbox};
-
-const RETRY: Duration = Duration::from_millis(200);
+use crate::{Effect, RunStatus, limits::reboot_tickets::RETRY, outbox::Outbox};
 
 pub(crate) struct RebootTickets {
     run: u64,

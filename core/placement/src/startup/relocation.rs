@@ -29,10 +29,10 @@ use tallyport_model::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::cut::{self, Doubt};
-use crate::{Effect, Identity, Stop, Tuning, local_map_store::Record, outbox::Outbox};
-
-/// Members that greet this node are asked too, up to this many addresses in all.
-const MAX_CONTACTS: usize = 64;
+use crate::{
+    Effect, Identity, Stop, Tuning, limits::relocation::MAX_CONTACTS, local_map_store::Record,
+    outbox::Outbox,
+};
 
 /// Whether a node with this record must establish who it is before it runs at `peer`. If so, its
 /// [`Agent`](crate::Agent) must be given a temporary name, and not the one that belongs to the disk.

@@ -7,9 +7,6 @@
 //!
 //! The planner's side is [`run_records`](crate::planner).
 
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
 use tallyport_model::{
     GroupId, Instant,
     disk::Recovered,
@@ -20,42 +17,13 @@ use tallyport_model::{
 use crate::{
     Effect, RunStatus,
     heartbeater::Heartbeater,
-    layout::{REPLICAS, WITNESSED_FROM},
+    limits::{
+        layout::{REPLICAS, WITNESSED_FROM},
+        startup_runs::{MAX_RETRY, MIN_RETRY},
+    },
     local_map_store::{LocalMapStore, Record},
     outbox::Outbox,
 };
-
-/// How many of its latest runs a disk names, besides the last that it knows to be recorded.
-const KEPT_RUNS: usize = 32;
-/// A node asks again after an eighth of the time that it has waited, within these bounds. In a very
-/// large cluster, whose nodes may all be starting, it also waits for the patience.
-const MIN_RETRY: Duration = Duration::from_millis(50);
-const MAX_RETRY: Duration = Duration::from_secs(1);
-
-/// What a disk knows of its node's runs.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RunHistory {
-    /// The newest last. The map may have recorded any of them without the node's hearing of it.
-    latest: Vec<u64>,
-    /// The last that the map is known to have recorded.
-    recorded: Option<u64>,
-    /// The next run must wait to be recorded. Only a run that has been recorded clears this, so
-    /// the files that a move leaves behind cannot escape by learning that their cluster has shrunk.
-    is_witnessed: bool,
-}
-
-impl RunHistory {
-    /// The newest run.
-    pub fn last(&self) -> Option<u64> {
-        self.latest.last().copied()
-    }
-
-    fn begin(&mut self, run: u64) {
-        self.latest.drain(..(self.latest.len() + 1).saturating_sub(KEPT_RUNS));
-        self.latest.push(run);
-        self.is_witnessed = true;
-    }
-}
 
 /// Has the map record this process's run, if the cluster is large enough.
 pub(crate) struct RunRecorder {

@@ -10,7 +10,7 @@
 //! asking, and stops if a later answer turns out to be against it. Its replicas gain evidence meanwhile, so
 //! the disk keeps the counts until the check has ended, and a restart asks about them again.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration, vec::Drain};
+use std::{collections::BTreeMap, sync::Arc, vec::Drain};
 
 use tallyport_model::{
     GroupId, Instant, NodeId, coverage,
@@ -21,16 +21,11 @@ use tallyport_model::{
 };
 
 use super::cut;
-use crate::{Tuning, status};
-
-/// How long the replicas wait for the other nodes, once no more of them answer.
-const WAIT: Duration = Duration::from_millis(500);
-const ASK_INTERVAL: Duration = Duration::from_millis(100);
-/// A round asks this many nodes, or more if it would otherwise take over [`ROUNDS`] to ask them all.
-const ASKED_AT_ONCE: usize = 64;
-const ROUNDS: usize = 4;
-/// How long `status` repeats another node's refusal.
-const NOTICE_TTL: Duration = Duration::from_secs(1);
+use crate::{
+    Tuning,
+    limits::sync_check::{ASK_INTERVAL, ASKED_AT_ONCE, NOTICE_TTL, ROUNDS, WAIT},
+    status,
+};
 
 /// What the node must do for a [`SyncCheck`].
 #[derive(Debug)]

@@ -10,10 +10,7 @@ use tallyport_model::{
 };
 
 use super::summary::{Responses, StatusSummary};
-use crate::failure_domain::zone_key;
-
-/// An objection names at most this many shards, and as many nodes.
-const MAX_NAMED: usize = 8;
+use crate::{failure_domain::zone_key, limits::can_stop::MAX_NAMED};
 
 pub(super) fn answer(chosen: &NodeSelector, map: &ShardMap, responses: &Responses) -> AdminAnswer {
     let reports: Vec<_> = responses.values().flatten().map(|(report, _)| report).collect();

@@ -15,11 +15,7 @@ use tallyport_model::{
 };
 
 use super::summary::{Responses, StatusSummary};
-use crate::Tuning;
-
-/// A node that holds nothing waits this many times `rebalance_delay` to be given replicas. A cluster
-/// with few shards may have none for it.
-const EMPTY_DELAYS: u32 = 4;
+use crate::{Tuning, limits::readiness::EMPTY_DELAYS};
 
 /// What one run of a node has learned of its own readiness.
 pub(crate) struct ReadinessCheck {

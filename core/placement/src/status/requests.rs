@@ -13,20 +13,12 @@ use tallyport_model::{
 };
 
 use crate::{
+    limits::status_requests::{
+        LARGE_CLUSTER, MAX_SENDS, MAX_WAITING, REPEAT_DELAY, ROUND_INTERVAL,
+    },
     outbox::Outbox,
     status::{self, can_stop, readiness::ReadinessCheck, summary::Responses},
 };
-
-/// Further requests are refused.
-const MAX_WAITING: usize = 1024;
-/// Requests that come faster share a call, which also bounds the number of calls under way.
-const ROUND_INTERVAL: Duration = Duration::from_millis(100);
-/// How often a silent node is asked, in case a message was lost.
-const MAX_SENDS: u32 = 3;
-/// How long a leader transfer is given to end, before a round that may have met one is repeated.
-const REPEAT_DELAY: Duration = Duration::from_millis(20);
-/// A cluster of this size or more gets twice the time, since connections have to be opened.
-const LARGE_CLUSTER: u32 = 1000;
 
 pub(crate) struct StatusRequests {
     timeout: Duration,

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::placement::Status;
 
-/// The verdict names at most this many stalled shards.
-const MAX_NAMED: usize = 8;
+use crate::limits::verdict::MAX_NAMED;
 
 pub(super) fn verdict(status: &Status, map_is_whole: bool) -> String {
     let shards = &status.shards;

@@ -619,6 +619,38 @@ fn a_node_that_is_starved_for_over_a_second_finds_itself_slow_unless_the_others_
     }
 }
 
+/// The grace keeps every neighbour from suspecting it.
+#[test]
+fn a_node_that_alone_pauses_and_has_only_late_links_finds_itself_slow_in_a_late_cluster() {
+    let harness = Harness::formed(7);
+    for (pausing, delay, is_slow) in
+        [(1, 200, true), (1, 20, false), (0, 200, false), (7, 200, false)]
+    {
+        let mut detectors = Detectors::of(&harness);
+        detectors.detectors.iter_mut().for_each(|it| it.grace = seconds(1));
+        detectors.run(seconds(3));
+        let paused = millis(150).into();
+        detectors.loads[..pausing].fill(NodeMetrics { paused, ..NodeMetrics::default() });
+        detectors.delays[0] = millis(delay);
+        detectors.run(seconds(6));
+        assert_eq!(detectors.found_slow(), Vec::from_iter(is_slow.then_some((0, Cause::Pauses))));
+    }
+}
+
+#[test]
+fn a_node_whose_neighbours_are_full_keeps_its_leaders_unless_it_has_all_but_stopped() {
+    let harness = Harness::formed(7);
+    for (full, starved, is_slow) in [(false, 500, true), (true, 500, false), (true, 2000, true)] {
+        let mut detectors = Detectors::of(&harness);
+        detectors.loads.fill(NodeMetrics { full, ..NodeMetrics::default() });
+        detectors.run(seconds(2));
+        let [paused, starved] = [millis(starved).into(); 2];
+        detectors.loads[0] = NodeMetrics { paused, starved, full: true, ..NodeMetrics::default() };
+        detectors.run(seconds(4));
+        assert_eq!(detectors.found_slow(), Vec::from_iter(is_slow.then_some((0, Cause::Pauses))));
+    }
+}
+
 #[test]
 fn under_heavy_writing_a_disk_is_compared_with_the_spells_that_others_have_had() {
     let harness = Harness::formed(5);

@@ -240,3 +240,10 @@ fn keys(glob: &[u8], read: bool, write: bool) -> std::result::Result<Rule, Strin
     Pattern::new(glob).map_err(|error| error.into_text().trim_start_matches("ERR ").to_owned())?;
     Ok(Rule::AddKeys(KeyPattern { glob: glob.into(), read, write }))
 }
+
+/// Whom a connection logged in as, and with which password.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Sender {
+    pub(super) name: String,
+    pub(super) proven: Option<String>,
+}

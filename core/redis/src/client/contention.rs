@@ -12,14 +12,9 @@ use tallyport_model::{
 
 use crate::{
     api::Moment,
+    limits::contention::{FIRST_LEASE, MAX_PLACES},
     plan::{scripts::Place, seed::Seed},
 };
-
-/// A command reserves no more keys and fields than this, besides the shards whose keys it counts or lists.
-const MAX_PLACES: usize = 32;
-/// A lease begins with this and doubles with each try, so a silent command holds up a fast queue only
-/// briefly, and a slow one still gets through.
-const FIRST_LEASE: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Contention {
@@ -66,6 +61,10 @@ impl Contention {
             }
         }
         self.places.len() > before
+    }
+
+    pub fn has_places(&self) -> bool {
+        !self.places.is_empty()
     }
 
     /// Puts its reservations before a request's steps. Its last request gives them up.

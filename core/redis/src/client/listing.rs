@@ -108,3 +108,12 @@ impl Client {
         line + "\n"
     }
 }
+
+/// A client whose name ends in this is shown a cluster of one node. Only the end counts, since
+/// ioredis puts a prefix before the name of the connection that fetches its map.
+pub const ONE_NODE_NAME: &str = "all-keys";
+
+/// A client that has one master may list keys at any node, since its map may be of any age.
+pub fn may_list(client: &Client) -> bool {
+    !client.is_cluster_mode || client.sees_one_node || client.is_node_alone
+}

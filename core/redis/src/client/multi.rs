@@ -14,17 +14,19 @@ use tallyport_model::{
 };
 
 use crate::{
-    commands::pubsub,
     error::{Error, Limit, Result},
-    limits::MAX_BLOCK_COMMANDS,
-    plan::{Compile, Fingerprint, Plan},
+    limits::{
+        MAX_BLOCK_COMMANDS,
+        client_multi::{FIRST_COMMANDS, FIRST_STEP_BYTES},
+    },
+    plan::{
+        Compile, Fingerprint, Plan,
+        publications::{published_in, topic},
+    },
     reply::{ReplyFormat, outcome::BLOCK_POSITIONS},
     resp::{Arguments, KeptArguments, Size},
     script_cache::identity,
 };
-
-const FIRST_STEP_BYTES: usize = 512;
-const FIRST_COMMANDS: usize = 8;
 
 #[derive(Default)]
 pub struct Block {
@@ -43,6 +45,8 @@ pub struct Block {
     pub has_write: bool,
     /// One of its commands runs or names a script.
     pub has_script: bool,
+    /// One of its commands is `TIME`.
+    has_time: bool,
     /// The channels on which its commands publish.
     pub channels: Vec<Topic>,
     /// The watches, and then the commands.
@@ -144,14 +148,15 @@ impl Block {
         match compile(arguments, &mut self.plan) {
             Err(Error::Deferred) => {
                 self.plan.flat.rewind(length, summary);
-                if let Some(namespace) = pubsub::published_in(name) {
-                    self.channels.push(pubsub::topic(namespace, &arguments[0])?);
+                if let Some(namespace) = published_in(name) {
+                    self.channels.push(topic(namespace, &arguments[0])?);
                 }
                 self.defer(compile, arguments);
             }
             reply_format => self.reply_formats.push(reply_format?),
         }
         self.has_script |= is_scripting(name);
+        self.has_time |= name == "time";
         if self.id.is_some() && name.starts_with("eval") {
             self.fingerprint.add(name.replace("sha", ""));
             self.fingerprint.add((arguments.len() as u64).to_le_bytes());
@@ -164,6 +169,14 @@ impl Block {
             normalize().for_each(|argument| self.fingerprint.add(argument));
         }
         Ok(())
+    }
+
+    /// A key that it writes, if a leader can tell it the time. That is so if it asks nothing else first.
+    pub fn key_for_time(&self) -> Option<Blob> {
+        (self.has_time && self.deferred.len() == 1).then_some(())?;
+        let steps = || self.plan.flat.iter();
+        let is_on_all_keys = steps().any(|step| matches!(step.rare_op(), Some(Op::Keyspace(_))));
+        steps().find(|step| step.writes() && !is_on_all_keys).map(|step| step.key().into())
     }
 
     /// Drops all that an open block holds. Its `EXEC` will be answered `OVERLOADED`.

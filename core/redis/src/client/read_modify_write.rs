@@ -24,6 +24,7 @@ use crate::{
         time_order::{Stage, TimeOrder},
     },
     error::{Error, Result, is_not_final},
+    limits::read_modify_write::QUESTIONS_BEFORE_LOOK,
     plan::{
         Plan,
         read_phase::ReadPhase,
@@ -35,10 +36,6 @@ use crate::{
         outcome::{BLOCK_POSITIONS, OVERLOADED, settled},
     },
 };
-
-/// After so many questions, a command looks at its ID. A resend must get its first reply, even if it
-/// could never be worked out in time from today's data.
-const QUESTIONS_BEFORE_LOOK: u32 = 16;
 
 /// How the answer to the last request becomes a reply.
 pub enum Ending {
@@ -208,6 +205,10 @@ impl ReadModifyWrite {
             (Response::Refused(line), _) => return Err(line.into()),
             (Response::Answer(answer), _) if let Some(purpose) = purpose => {
                 self.tell_scripts(purpose, answer)?;
+                if self.plan.scripts()?.turn_to_loans(self.contention.has_places()) {
+                    coverage::reached("a script stops racing in its session, and borrows");
+                    return Ok(Next::AskTime(self));
+                }
             }
             (Response::Answer(Answer::Snapshot { outputs, .. }), _)
                 if self.has_uncounted_channels() =>
@@ -303,7 +304,7 @@ impl ReadModifyWrite {
         self.read_phase().rewind();
         let scripts = self.plan.scripts()?;
         scripts.tell(purpose, answer)?;
-        if self.contention.note_changed(std::mem::take(&mut scripts.changed)) {
+        if self.contention.note_changed(scripts.take_changed()) {
             coverage::reached("a script reserves what it has found changed");
             scripts.snapshots.values_mut().for_each(|snapshot| snapshot.is_stale = true);
         }
@@ -376,6 +377,8 @@ impl ReadModifyWrite {
             moment.wall.0 ^ moment.serial.rotate_left(8) ^ moment.now.0.rotate_left(32),
         );
         read_phase.scripts = self.scripts.take().or_else(|| self.plan.read_phase.take()?.scripts);
+        // mutant: txn_runs_again_at_later_time
+        read_phase.scripts.iter_mut().for_each(|scripts| scripts.forget_runs());
         let read_phase = Some(read_phase);
         (self.plan, self.done, self.copied) = (Plan { read_phase, ..Plan::default() }, 0, 0);
     }
@@ -583,7 +586,7 @@ impl ReadModifyWrite {
 
     fn ask(mut self: Box<Self>, mut request: Request, ending: Option<Ending>) -> Result<Next> {
         if let Ok(scripts) = self.plan.scripts() {
-            self.contention.note_changed(std::mem::take(&mut scripts.changed));
+            self.contention.note_changed(scripts.take_changed());
         }
         self.contention.reserve_for(&mut request, ending.is_some());
         if ending.is_some() {

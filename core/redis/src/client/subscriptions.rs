@@ -8,12 +8,9 @@ use super::Client;
 use crate::{
     error::{Limit, Result},
     glob::Pattern,
-    limits::MAX_SUBSCRIPTIONS,
+    limits::{MAX_SUBSCRIPTIONS, subscriptions::OVERHEAD_BYTES},
     resp::Protocol,
 };
-
-/// About what a subscription takes besides its name, here and in its node's table.
-const OVERHEAD_BYTES: usize = 450;
 
 #[derive(Default)]
 pub struct Subscriptions {

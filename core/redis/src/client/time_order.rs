@@ -14,11 +14,7 @@ use tallyport_model::{
     step::{Op, Reach, ScriptOp, Step, Timed},
 };
 
-use crate::plan::scripts::Place;
-
-/// A place in a sorted set's queue holds up the writers of all its members. An election refuses every timed
-/// write that is under way, so those take no places until they have lost so many tries.
-const LOSSES_BEFORE_QUEUING: u32 = 2;
+use crate::{limits::time_order::LOSSES_BEFORE_QUEUING, plan::scripts::Place};
 
 #[derive(Default)]
 pub struct TimeOrder {

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     api::Call,
-    client::{Awaited, Client},
+    client::{Awaited, Client, Number},
     error::{Error, Result},
     plan::Plan,
     reply::outcome::OVERLOADED,
@@ -23,13 +23,6 @@ use crate::{
 };
 
 const UNFIT: &str = "ERR this command cannot be ASYNC";
-
-/// The client's number for a command. A short one is sent back as it was spelt, and is never worked out.
-#[derive(Clone, Copy)]
-pub enum Number {
-    Digits { word: u64, count: u8 },
-    Any(i64),
-}
 
 impl Number {
     #[inline(always)]

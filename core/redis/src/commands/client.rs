@@ -7,7 +7,7 @@ use super::{
 use crate::{
     api::Call,
     client::{
-        Awaited, Client,
+        Awaited, Client, ClientsReply,
         listing::{ClientAction, ClientFilter, ClientsCall, ClientsFound},
         modes::Tracking,
     },
@@ -19,14 +19,6 @@ pub const COMMANDS: &[Command] = &[Command::new("client", -2, Keys::None, Alone(
     "subcommand [argument...]",
     "Names, describes or changes this connection, or the node's others.",
 )];
-
-/// How what the node has found becomes a reply.
-pub enum ClientsReply {
-    Lines,
-    Count,
-    /// `OK` if any was found.
-    Status,
-}
 
 fn client(client: &mut Client, arguments: Arguments) -> Result {
     let (verb, rest) = subcommand(arguments);

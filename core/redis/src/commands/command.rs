@@ -4,6 +4,7 @@ use super::syntax;
 use crate::{
     client::Client,
     error::{Error, Result},
+    limits::command::PLACES,
     plan::Compile,
     resp::{Arguments, natural},
 };
@@ -142,9 +143,6 @@ pub struct CommandTable {
     /// Each command lies at or soon after the [place](place_of) of its packed name.
     by_name: [(u128, Option<&'static Command>); PLACES],
 }
-
-/// There are several for each command.
-const PLACES: usize = 1024;
 
 #[inline(always)]
 fn place_of(packed: u128) -> usize {

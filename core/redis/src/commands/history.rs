@@ -15,7 +15,11 @@ use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
     client::{Awaited, Client},
     error::{Error, Limit, Result, SYNTAX},
-    limits::MAX_KEY_BYTES,
+    limits::{
+        MAX_KEY_BYTES,
+        history::{DEFAULT_COUNT, MAX_COUNT},
+        history_json::LONG_LINE_BYTES,
+    },
     reply::outcome::settled,
     resp::{Arguments, integer},
 };
@@ -30,10 +34,6 @@ pub const COMMANDS: &[Command] = &[
         "Returns the next committed transactions, whole and in order.",
     ),
 ];
-
-/// How many transactions a page of a key's history has, unless the client says, and at most.
-const DEFAULT_COUNT: u16 = 20;
-const MAX_COUNT: u16 = 200;
 
 const BAD_CURSOR: &str = "ERR invalid cursor: give one that this command returned, unchanged";
 const FOREIGN_CURSOR: &str = "ERR invalid cursor: it was not made by this cluster, or the nodes \
@@ -139,7 +139,7 @@ fn reply_with_transactions(
     };
     let lines: Vec<_> = transactions.into_iter().filter_map(line).collect();
     client.replies.array(lines.len());
-    if lines.iter().map(|line| line.expected_bytes).sum::<usize>() > json::LONG_LINE_BYTES {
+    if lines.iter().map(|line| line.expected_bytes).sum::<usize>() > LONG_LINE_BYTES {
         let bytes = lines.iter().map(|line| line.transaction.memory()).sum();
         return client
             .replies

@@ -7,21 +7,10 @@
 //! `journal/decisions/listing-in-cluster-mode.md` has the rest.
 
 use crate::{
-    client::Client,
-    error::{Error, Result},
+    client::listing::ONE_NODE_NAME,
+    error::{Error, LISTING_REFUSAL, Result},
     plan::Plan,
 };
-
-/// A client whose name ends in this is shown a cluster of one node. Only the end counts, since
-/// ioredis puts a prefix before the name of the connection that fetches its map.
-pub const ONE_NODE_NAME: &str = "all-keys";
-
-const REFUSAL: &str = "ERR every master has all keys, so asking each would count them many times";
-
-/// A client that has one master may list keys at any node, since its map may be of any age.
-pub fn may_list(client: &Client) -> bool {
-    !client.is_cluster_mode || client.sees_one_node || client.is_node_alone
-}
 
 /// Each command that lists or counts all keys asks this as it is compiled, alone, in a block or in a script.
 pub fn require_lister(plan: &Plan) -> Result {
@@ -29,13 +18,8 @@ pub fn require_lister(plan: &Plan) -> Result {
         // mutant: every_master_lists
         false => Ok(()),
         true => Err(format!(
-            "{REFUSAL}; connect with the client name {ONE_NODE_NAME}, or ask an ordinary port"
+            "{LISTING_REFUSAL}; connect with the client name {ONE_NODE_NAME}, or ask an ordinary port"
         )
         .into()),
     }
-}
-
-/// Such an error depends on the connection, so it must not become an ID's outcome.
-pub fn is_refusal(text: &str) -> bool {
-    text.starts_with(REFUSAL)
 }

@@ -16,11 +16,11 @@ use super::command::{
 };
 use crate::{
     api::{Call, Response},
-    client::{Awaited, Client},
-    error::{Error, Limit, Result},
+    client::{Awaited, Client, PubSubReply},
+    error::{Error, Result},
     glob::Pattern,
-    limits::{MAX_KEY_BYTES, MAX_LISTED_CHANNELS},
-    plan::Plan,
+    limits::MAX_LISTED_CHANNELS,
+    plan::{Plan, publications::topic},
     reply::{self, ReplyFormat, outcome::settled},
     resp::{Arguments, Replies},
 };
@@ -47,33 +47,6 @@ pub const COMMANDS: &[Command] = &[
         "Lists or counts the cluster's subscriptions.",
     ),
 ];
-
-/// How the outputs of all nodes become replies.
-pub enum PubSubReply {
-    /// One for each of so many `PUBLISH`es.
-    Receivers(usize),
-    Subscribers(Vec<Topic>),
-    Names,
-    NameCount,
-}
-
-/// If the command of this name publishes, where.
-#[inline]
-pub fn published_in(name: &str) -> Option<Namespace> {
-    match name {
-        "publish" => Some(Channel),
-        "spublish" => Some(ShardChannel),
-        _ => None,
-    }
-}
-
-pub fn topic(namespace: Namespace, name: &[u8]) -> Result<Topic> {
-    if name.len() > MAX_KEY_BYTES {
-        Err(Limit::Name.into())
-    } else {
-        Ok(Topic { namespace, name: name.into() })
-    }
-}
 
 fn topics(namespace: Namespace, names: Arguments) -> Result<Vec<Topic>> {
     names.iter().map(|name| topic(namespace, name)).collect()

@@ -4,6 +4,8 @@
 //! step for each shard, which deals with the keys that were created since the scan. So a count, a
 //! listing or a page is true of one snapshot, and a flush is one transaction.
 
+mod random_key;
+
 use tallyport_model::{
     Blob, Slot, collections,
     history::Partition,
@@ -18,20 +20,18 @@ use super::{
     },
     history::feed::parse_partition,
     listing_guard::require_lister,
-    random_key, snapshots,
 };
 use crate::{
     error::{Limit, Result, SYNTAX},
     glob::Pattern,
-    limits::{MAX_LISTED_KEYS, MAX_SCAN_COUNT},
+    limits::{
+        MAX_LISTED_KEYS, MAX_SCAN_COUNT,
+        commands_scans::{DEFAULT_FIELDS, DEFAULT_KEYS},
+    },
     plan::Plan,
-    reply::{Listing, ReplyFormat},
+    reply::{Listing, ReplyFormat, unmarked},
     resp::{Arguments, integer, is},
 };
-
-/// The size of a page without a `COUNT`. One of keys takes several round trips between nodes, whatever its size.
-const DEFAULT_KEYS: u32 = 100;
-const DEFAULT_FIELDS: u32 = 10;
 
 pub const SLICE_SYNTAX: &str = "key cursor [MATCH pattern] [COUNT count]";
 
@@ -63,7 +63,7 @@ struct Options<'a> {
 impl Options<'_> {
     fn parse(arguments: Arguments) -> Result<Options> {
         let cursor = parse_cursor(&arguments[0])?;
-        let cursor = snapshots::unmarked(cursor).or(cursor.try_into().ok());
+        let cursor = unmarked(cursor).or(cursor.try_into().ok());
         let mut options = Options { cursor, pattern: b"*", count: None, kind: None, part: None };
         let mut words = arguments.iter().skip(1);
         while let Some(name) = words.next() {

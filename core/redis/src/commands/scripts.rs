@@ -9,10 +9,11 @@ pub mod calls;
 mod in_session;
 pub mod library;
 
+use smallvec::SmallVec;
 use tallyport_model::{
     Blob,
     request::Request,
-    step::{MAX_SCRIPT_WORK, Op, SHORT_SCRIPT_WORK, Script, ScriptOp, Writes},
+    step::{MAX_SCRIPT_WORK, Op, SHORT_SCRIPT_WORK, Script, ScriptOp, Use, Writes},
 };
 
 use super::command::{
@@ -134,22 +135,30 @@ impl<'a> Invocation<'a> {
         }
         let may_write = script.writes == Writes::Allowed;
         plan.ask(self.keys.get(0).ok_or(Error::Deferred)?, Op::from(ScriptOp::Run(script)))?;
-        self.declare(1, may_write, plan)?;
-        if let Some(uses) = loans.filter(|_| plan.scripts().is_ok_and(|it| !it.run_here)) {
-            self.offer(&uses, plan)?;
+        match loans.filter(|_| plan.scripts().is_ok_and(|it| !it.run_here)) {
+            Some(uses) => self.offer(&uses, plan)?,
+            None => self.declare(1, may_write, plan)?,
         }
         Ok(ReplyFormat::Value)
     }
 
-    /// Offers each key that it is expected to use. One that it names twice is lent once, for both uses.
+    /// Offers each key that it is expected to use, and names those that it is not expected to write. One that it
+    /// names twice is lent once, for both uses.
     fn offer(&self, uses: &Uses, plan: &mut Plan) -> Result {
-        let named = || self.keys.iter().zip(uses.iter().copied());
-        for (place, key) in self.keys.iter().enumerate() {
-            let usage = named().filter(|it| it.0 == key).filter_map(|it| it.1).max();
+        let keys: SmallVec<[&[u8]; 8]> = self.keys.iter().collect();
+        for (place, key) in keys.iter().enumerate() {
             // mutant: key_is_lent_once
-            if let Some(usage) = usage.filter(|_| named().take(place).all(|it| it.0 != key)) {
-                plan.apply(key, Op::from(ScriptOp::Lend(usage)))?;
+            if keys[..place].contains(key) {
+                continue;
             }
+            let named = keys.iter().zip(uses).skip(place).filter(|it| it.0 == key);
+            let usage = named.filter_map(|it| *it.1).max();
+            if usage <= Some(Use::Read) {
+                plan.apply(key, Op::from(ScriptOp::Declare { may_write: true }))?;
+            }
+            usage
+                .into_iter()
+                .try_for_each(|usage| plan.apply(key, Op::from(ScriptOp::Lend(usage))))?;
         }
         Ok(())
     }
@@ -159,6 +168,26 @@ impl<'a> Invocation<'a> {
         let mut keys = self.keys.iter().skip(first);
         keys.try_for_each(|key| plan.apply(key, Op::from(ScriptOp::Declare { may_write })))
     }
+}
+
+/// Makes a block's `TIME` a script that has no keys, unless the session must tell the time. Such a script
+/// runs at the block's anchor while all of its keys are held, so the block need not be tried again if one is busy.
+pub fn leave_time_to_leader(plan: &mut Plan) -> Result<bool> {
+    let moment = plan.moment()?;
+    let scripts = plan.scripts().ok().filter(|it| !it.run_here && moment.can_tell_time());
+    let Some(key) = scripts.and_then(|it| it.time_key.clone()) else { return Ok(false) };
+    let script = Script {
+        source: "return redis.call('TIME')".into(),
+        keys: Vec::new(),
+        arguments: Vec::new(),
+        wall: moment.wall,
+        agreed: moment.agreed,
+        seed: 0,
+        writes: Writes::ReadOnly,
+        is_in_block: true,
+        user: plan.scripts()?.setting.user.clone(),
+    };
+    plan.ask(&key, Op::from(ScriptOp::Run(script))).map(|()| true)
 }
 
 /// A node of version 1 may have committed a script with a hazard, so that is refused only after a look at

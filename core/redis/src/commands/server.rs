@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     api::{Call, InfoField, Location, SlowLogCall},
-    client::{Awaited, Client},
+    client::{Awaited, Client, listing::may_list},
     error::{Error, Limit, Result, quote},
     glob::Pattern,
     limits::{MAX_CONFIG_PATTERNS, MAX_KEY_BYTES},
@@ -83,6 +83,9 @@ const LAYOUT_HINTS: [&str; 12] = [
 ];
 
 fn time(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    if super::scripts::leave_time_to_leader(plan)? {
+        return Ok(ReplyFormat::Value);
+    }
     Ok(ReplyFormat::Time(plan.tell_time()?.0 / 1000))
 }
 
@@ -130,7 +133,7 @@ fn is_wanted(section: &str, wanted: &[Blob]) -> bool {
 /// Only a connection that may send `DBSIZE` is shown the count.
 pub fn wants_key_count(client: &Client) -> bool {
     matches!(&client.awaited, Some(Awaited::Info(wanted)) if is_wanted("keyspace", wanted))
-        && super::listing_guard::may_list(client)
+        && may_list(client)
         && client.access.permit(&Call::Request(Request::KeyScan(Scope::Count))).is_ok()
 }
 

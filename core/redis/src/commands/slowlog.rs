@@ -18,7 +18,10 @@ use crate::{
     api::{Call, RequestSummary, SlowLogCall, SlowLogResponse, SlowRequest},
     client::{Awaited, Client},
     error::{Error, Result, quote},
-    limits::MAX_SLOW_LOG_ENTRIES,
+    limits::{
+        MAX_SLOW_LOG_ENTRIES,
+        slowlog::{DEFAULT_COUNT, MAX_KEPT_BYTES, MAX_NAME_BYTES},
+    },
     resp::{Arguments, integer, is},
 };
 
@@ -30,11 +33,6 @@ pub const COMMANDS: &[Command] = &[Command::new("slowlog", -2, Keys::None, Alone
 pub const THRESHOLD: &str = "slowlog-log-slower-than";
 pub const MAX_LEN: &str = "slowlog-max-len";
 
-const DEFAULT_COUNT: usize = 10;
-/// A longer key or client name is cut short, as Redis cuts arguments.
-const MAX_NAME_BYTES: usize = 128;
-/// A note copies no more than this of a request's steps.
-const MAX_KEPT_BYTES: usize = 512;
 const HELP: [&str; 11] = [
     "SLOWLOG <subcommand> [<arg> [value] [opt] ...]. Subcommands are:",
     "GET [<count>]",

@@ -14,7 +14,7 @@ use crate::{
     api::{Call, Moment},
     client::{Awaited, Client},
     error::{Error, Result},
-    reply::outcome::settled,
+    reply::{outcome::settled, unmarked},
     resp::{Arguments, integer, is},
 };
 
@@ -32,14 +32,6 @@ pub const COMMANDS: &[Command] = &[
 const NO_PIN: &str = "ERR no snapshot has begun on this connection";
 const LEFT: &str =
     "SNAPSHOTLOST this cursor is from a snapshot, and this connection is in none; begin again";
-
-/// This is added to each cursor that a snapshot gives out. The sum is exact in a floating-point number.
-pub const CURSOR_MARK: u64 = 0x534E << 32;
-
-/// Where a scan goes on, if this cursor is from a snapshot.
-pub(super) fn unmarked(cursor: u64) -> Option<u32> {
-    cursor.checked_sub(CURSOR_MARK)?.try_into().ok()
-}
 
 /// Refuses to continue a snapshot's scan on newer data, as a client that has reconnected by itself would.
 #[inline]

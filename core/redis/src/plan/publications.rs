@@ -6,12 +6,19 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    pubsub::{PubSubOp, Topic, stamped},
+    pubsub::{
+        Namespace::{self, Channel, ShardChannel},
+        PubSubOp, Topic, stamped,
+    },
     request::Request,
     step::Output,
 };
 
-use crate::reply;
+use crate::{
+    error::{Limit, Result},
+    limits::MAX_KEY_BYTES,
+    reply,
+};
 
 #[derive(Default)]
 pub struct Publications {
@@ -49,5 +56,23 @@ impl Publications {
 
     pub fn memory(&self) -> usize {
         self.messages.iter().map(PubSubOp::size).sum()
+    }
+}
+
+/// If the command of this name publishes, where.
+#[inline]
+pub fn published_in(name: &str) -> Option<Namespace> {
+    match name {
+        "publish" => Some(Channel),
+        "spublish" => Some(ShardChannel),
+        _ => None,
+    }
+}
+
+pub fn topic(namespace: Namespace, name: &[u8]) -> Result<Topic> {
+    if name.len() > MAX_KEY_BYTES {
+        Err(Limit::Name.into())
+    } else {
+        Ok(Topic { namespace, name: name.into() })
     }
 }

@@ -12,17 +12,15 @@ use tallyport_model::{
     users::User,
 };
 
-pub use self::snapshot::{Place, Snapshot, continues_scan};
+pub use self::snapshot::{Ended, Place, Snapshot, continues_scan};
 use crate::{
     acl::Policy,
     audit::ScriptDenials,
     error::{Result, SCRIPT_WAITS_TOO_OFTEN},
+    limits::plan_scripts::LATE_PACED,
     reply::outcome::settled,
-    script_cache::habits::{SourceHash, Uses},
+    script_cache::habits::{Role, SourceHash, Uses},
 };
-
-/// Even on an idle worker, a try that is paced for so long has used most of its command's time.
-const LATE_PACED: Duration = Duration::from_millis(950);
 
 /// What scripts need to know of their connection and their request.
 pub struct Setting {
@@ -56,8 +54,12 @@ pub struct Scripts {
     pub setting: Setting,
     /// Whether they run in the session, because no one leader can run them.
     pub run_here: bool,
+    /// If its only script stands for a block's `TIME`, a key of that block.
+    pub time_key: Option<Blob>,
     /// The position of the first script that might borrow keys, and the loans that it offers, if any.
     offer: Option<(u32, Option<(SourceHash, Uses)>)>,
+    /// That script's role, if its node knows nothing of it yet.
+    role: Option<Role>,
     /// The different sources of a block or a `TXN`.
     pub working_set: tallyport_lua::WorkingSet,
     /// Whether they are compiled only so that a pipeline can learn their keys.
@@ -72,6 +74,8 @@ pub struct Scripts {
     /// The most work that they may do between two answers, and whether the worker has just made time for that.
     pub allowance: u64,
     pub has_time: bool,
+    /// The position of the script that has last needed a larger allowance.
+    raised_by: u32,
     /// How long even an idle worker makes the runs of this try wait.
     pub paced: Duration,
     pub texts: BTreeMap<TextId, Option<Blob>>,
@@ -83,10 +87,12 @@ pub struct Scripts {
 }
 
 impl Scripts {
-    pub fn new(setting: Setting) -> Scripts {
+    pub fn new(setting: Setting, time_key: Option<Blob>) -> Scripts {
         Scripts {
+            time_key,
             run_here: setting.is_pinned,
             offer: None,
+            role: None,
             setting,
             working_set: tallyport_lua::WorkingSet::default(),
             is_queuing: false,
@@ -96,6 +102,7 @@ impl Scripts {
             resumed_at: None,
             allowance: SHORT_SCRIPT_WORK,
             has_time: false,
+            raised_by: 0,
             paced: Duration::ZERO,
             texts: BTreeMap::new(),
             generation: None,
@@ -108,14 +115,47 @@ impl Scripts {
     pub fn offer_loans(&mut self, script: &Script, position: u32, is_spread: bool) -> Option<Uses> {
         (!self.run_here && script.writes == Writes::Allowed).then_some(())?;
         let cache = &self.setting.policy.scripts;
-        let offer = || (position, cache.habits().offer(script, is_spread));
+        let offer = || {
+            let mut habits = cache.habits();
+            let loans = habits.offer(script, is_spread);
+            self.role = (is_spread && loans.is_none()).then(|| habits.role_of(script)).flatten();
+            (position, loans)
+        };
         let (first, loans) = *self.offer.get_or_insert_with(offer);
         loans.filter(|_| first == position).map(|(_, uses)| uses)
     }
 
-    /// Whether its request offers loans, and so cannot share a transaction with others.
+    /// Whether its coordinator is to choose where its script runs, so that its request cannot share a transaction with others.
     pub fn is_borrowing(&self) -> bool {
-        !self.run_here && matches!(self.offer, Some((_, Some(_))))
+        !self.run_here && (matches!(self.offer, Some((_, Some(_)))) || self.time_key.is_some())
+    }
+
+    /// The places that have changed, unless it hopes to do without reserving them.
+    pub fn take_changed(&mut self) -> Vec<Place> {
+        let changed = std::mem::take(&mut self.changed);
+        if let Some(Role::Follower { name, scout, has_lost_race }) = &mut self.role
+            && !changed.is_empty()
+        {
+            *has_lost_race = true;
+            // mutant: follower_reserves_nothing
+            if scout.strong_count() > 0 || self.setting.policy.scripts.habits().borrows(*name) {
+                return Vec::new();
+            }
+        }
+        changed
+    }
+
+    /// Whether it is to start again and offer loans, because it has lost a race and its script is now known to
+    /// borrow. It does not if it `has_places` in queues, and then reserves as any other call does.
+    pub fn turn_to_loans(&mut self, has_places: bool) -> bool {
+        let Some(Role::Follower { name, has_lost_race, .. }) = self.role else { return false };
+        let turns =
+            has_lost_race && !has_places && self.setting.policy.scripts.habits().borrows(name);
+        if turns {
+            (self.run_here, self.offer) = (false, None);
+        }
+        self.role.take_if(|_| turns || has_places);
+        turns
     }
 
     /// Its request has been answered as outdated, so from now on its scripts run here.
@@ -136,6 +176,26 @@ impl Scripts {
     pub fn note_later_time(&mut self) {
         self.has_time = false;
         self.snapshots.values_mut().for_each(|snapshot| snapshot.is_stale = true);
+    }
+
+    /// Its commands are about to be compiled from the first, perhaps at another time.
+    pub fn forget_runs(&mut self) {
+        self.snapshots.values_mut().for_each(|snapshot| snapshot.ended = None);
+    }
+
+    /// The script at this position needs more work than it was given. Returns the new allowance.
+    pub fn raise_allowance(&mut self, position: u32) -> u64 {
+        (self.allowance, self.raised_by) = (MAX_SCRIPT_WORK.min(4 * self.allowance), position);
+        self.allowance
+    }
+
+    /// The work for which the worker must make time before this script runs, if any. One long script does
+    /// not make the others wait.
+    pub fn time_needed_by(&mut self, position: u32) -> Option<u64> {
+        if !self.has_time && position != self.raised_by {
+            self.allowance = SHORT_SCRIPT_WORK;
+        }
+        (self.allowance > SHORT_SCRIPT_WORK && !self.has_time).then_some(self.allowance)
     }
 
     /// The most work that the script at this position may do now, and whether that is all that the request has left.

@@ -2,10 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{error::Result, resp::Replies};
-
-/// The most that the two lengths may multiply to. A [`Table`] takes one bit for each cell.
-const MAX_CELLS: usize = 1 << 20;
+use crate::{error::Result, limits::reply_lcs::MAX_CELLS, resp::Replies};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lcs {

@@ -17,13 +17,10 @@ use crate::{
     limits::{
         IDLE_BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_INLINE_BYTES, MAX_REQUEST_BYTES,
         MAX_VALUE_BYTES,
+        parser::{MAX_DIGITS, SHORT_COMMAND_BYTES},
     },
 };
 
-/// A count or length with more digits than this is taken for garbage.
-const MAX_DIGITS: usize = 9;
-/// No command of about this size has too many arguments or bytes.
-const SHORT_COMMAND_BYTES: usize = 4 << 10;
 const _: () = assert!(SHORT_COMMAND_BYTES < crate::limits::MAX_ARGUMENTS);
 
 pub enum Frame<'a> {

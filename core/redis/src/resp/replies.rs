@@ -5,12 +5,11 @@ use tallyport_model::{codec, step::PairsRef};
 use super::short_strings;
 use crate::{
     error::Error,
-    limits::{BUFFER_BYTES, IDLE_BUFFER_BYTES},
+    limits::{
+        BUFFER_BYTES, IDLE_BUFFER_BYTES,
+        replies::{SMALL_WRITES_TO_SHRINK, STREAM_BYTES},
+    },
 };
-
-/// About how much of a stream is written ahead of the client.
-const STREAM_BYTES: usize = 8 * BUFFER_BYTES;
-const SMALL_WRITES_TO_SHRINK: u8 = 16;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Protocol {

@@ -5,27 +5,25 @@
 //! uses each declared key, and later calls offer the same loans. A script that only reads never locks any.
 //! Nothing rests on this memory, since a call that does more than its loans allow comes back to its session.
 //!
+//! A crowd may call a new script all at once, as when a sale opens. If they all queued for its busy key, they would
+//! hold up for seconds those who borrow. So only the first does, and the others [follow](Role) what that finds out.
+//!
 //! [`ScriptOp::Lend`]: tallyport_model::step::ScriptOp::Lend
 
-use std::hash::BuildHasher;
+use std::{
+    hash::BuildHasher,
+    sync::{Arc, Weak},
+};
 
 use tallyport_model::{
     Blob, HashMap, Slot, SlotMap, coverage,
     step::{MAX_LOANS, Script, Step, Use},
 };
 
-use crate::plan::scripts::Snapshot;
-
-/// When so many scripts are known, all are forgotten.
-const MAX_SCRIPTS: usize = 4096;
-/// Each call earns one credit, and each offer that comes back costs this many.
-const COST_OF_RETURN: u32 = 16;
-const MAX_CREDIT: u32 = 16 * COST_OF_RETURN;
-/// A script that has no credit left offers loans only now and then. So one that can seldom borrow, because it
-/// has two large keys or finds other keys each time, wastes attempts on only one call in about so many.
-const MAX_PAUSE: u32 = 256;
-/// A call that chases its keys outweighs so many that lose a race and keep theirs.
-const WEIGHT_OF_CHASE: i8 = 8;
+use crate::{
+    limits::habits::{COST_OF_RETURN, MAX_CREDIT, MAX_PAUSE, MAX_SCRIPTS, WEIGHT_OF_CHASE},
+    plan::scripts::Snapshot,
+};
 
 /// How a script uses each of its declared keys, if at all.
 pub type Uses = [Option<Use>; MAX_LOANS];
@@ -35,7 +33,19 @@ pub type Uses = [Option<Use>; MAX_LOANS];
 pub struct SourceHash(u64);
 
 #[derive(Default)]
-pub struct Habits(HashMap<SourceHash, Habit>);
+pub struct Habits {
+    known: HashMap<SourceHash, Habit>,
+    /// For each script that has been called across shards, its first such call.
+    scouts: HashMap<SourceHash, Weak<()>>,
+}
+
+/// What a call does about a script of which nothing is known yet.
+pub enum Role {
+    /// It is the first, and the others can tell when it has ended.
+    Scout { _alive: Arc<()> },
+    /// It reserves nothing while the scout is under way, and borrows if it can once it has lost a race.
+    Follower { name: SourceHash, scout: Weak<()>, has_lost_race: bool },
+}
 
 struct Habit {
     uses: Uses,
@@ -53,14 +63,14 @@ struct Habit {
 
 impl Habits {
     fn name(&self, source: &Blob) -> SourceHash {
-        SourceHash(self.0.hasher().hash_one(source))
+        SourceHash(self.known.hasher().hash_one(source))
     }
 
     /// The loans to offer for a call, if any. `is_spread` says that its declared keys are on several shards.
     pub fn offer(&mut self, script: &Script, is_spread: bool) -> Option<(SourceHash, Uses)> {
-        (!self.0.is_empty() && script.keys.len() <= MAX_LOANS).then_some(())?;
+        (!self.known.is_empty() && script.keys.len() <= MAX_LOANS).then_some(())?;
         let name = self.name(&script.source);
-        let habit = self.0.get_mut(&name).filter(|habit| is_spread || habit.wanders)?;
+        let habit = self.known.get_mut(&name).filter(|habit| is_spread || habit.wanders)?;
         habit.score.is_none_or(|score| score > 0).then_some(())?;
         if habit.skipped > 0 {
             habit.skipped -= 1;
@@ -72,9 +82,32 @@ impl Habits {
         uses_any.then_some((name, habit.uses))
     }
 
+    /// The role of a call whose declared keys are on several shards, unless an earlier one has ended.
+    pub fn role_of(&mut self, script: &Script) -> Option<Role> {
+        let name = self.name(&script.source);
+        if self.known.contains_key(&name) || !(1..=MAX_LOANS).contains(&script.keys.len()) {
+            return None;
+        }
+        if let Some(scout) = self.scouts.get(&name) {
+            let follower = || Role::Follower { name, scout: scout.clone(), has_lost_race: false };
+            return (scout.strong_count() > 0).then(follower);
+        }
+        if self.scouts.len() >= MAX_SCRIPTS {
+            self.scouts.clear();
+        }
+        let alive = Arc::new(());
+        self.scouts.insert(name, Arc::downgrade(&alive));
+        Some(Role::Scout { _alive: alive })
+    }
+
+    /// Whether the calls of this script offer loans.
+    pub fn borrows(&self, name: SourceHash) -> bool {
+        self.known.get(&name).is_some_and(|habit| habit.score.is_none_or(|score| score > 0))
+    }
+
     /// A call that offered loans must run in its session after all.
     pub fn note_return(&mut self, name: SourceHash) {
-        let Some(habit) = self.0.get_mut(&name) else { return };
+        let Some(habit) = self.known.get_mut(&name) else { return };
         habit.credit = habit.credit.saturating_sub(COST_OF_RETURN);
         if habit.credit == 0 {
             habit.pause = (4 * habit.pause).clamp(4, MAX_PAUSE);
@@ -91,11 +124,11 @@ impl Habits {
         let name = self.name(&script.source);
         let keys = &mut steps.iter().map(|step| &step.key).chain(&script.keys);
         let writes_across = steps.iter().any(|step| step.op.writes()) && is_spread(keys);
-        if script.keys.len() > MAX_LOANS || !writes_across && !self.0.contains_key(&name) {
+        if script.keys.len() > MAX_LOANS || !writes_across && !self.known.contains_key(&name) {
             return;
         }
-        if self.0.len() >= MAX_SCRIPTS {
-            self.0.clear();
+        if self.known.len() >= MAX_SCRIPTS {
+            self.known.clear();
         }
         let new = Habit {
             uses: [None; MAX_LOANS],
@@ -105,7 +138,7 @@ impl Habits {
             pause: 0,
             skipped: 0,
         };
-        let habit = self.0.entry(name).or_insert(new);
+        let habit = self.known.entry(name).or_insert(new);
         habit.wanders |= writes_across && !is_spread(&mut script.keys.iter());
         let is_declared = |slot| script.keys.iter().any(|key| Slot::of(key) == slot);
         if !snapshot.found.iter().all(|key| is_declared(Slot::of(key))) {

@@ -20,13 +20,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::Instant;
 
-use crate::limits::{BUFFER_BYTES, MAX_REQUEST_BYTES, PROMPT_RUN, REQUEST_TIME, TIME_AT_HEAD};
-
-/// A shorter wait for a failure is not charged to the input in the socket. And input that comes after
-/// a longer pause was not in the socket.
-const MOMENT: Duration = Duration::from_millis(100);
-/// About the most that can have been waiting in the buffers of a connection's two sockets.
-const SOCKET_BYTES: u64 = MAX_REQUEST_BYTES as u64;
+use crate::limits::{
+    BUFFER_BYTES, PROMPT_RUN, REQUEST_TIME, TIME_AT_HEAD,
+    arrivals::{MOMENT, SOCKET_BYTES},
+};
 
 /// How far ahead a client has sent, at most, since the node last caught up with it.
 #[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

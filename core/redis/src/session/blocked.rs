@@ -19,25 +19,17 @@ use tallyport_model::{
 use super::{Session, pipeline::lacks_shard};
 use crate::{
     api::Response,
-    client::Awaited,
-    commands::{blocking, command::Command, history::feed::Consumer},
-    error::Result,
+    client::{Awaited, consumer::Consumer},
+    commands::{blocking, command::Command},
+    error::{Result, UNBLOCKED},
+    limits::blocked::{
+        LONGEST_PAUSE, LONGEST_SLEEP, MAX_QUEUED_KEYS, PAUSE_DIVISOR, PAUSE_PER_KEY, SHORTEST_PAUSE,
+    },
     plan::Plan,
     reply::ReplyFormat,
     resp::{Arguments, KeptArguments},
 };
 
-/// The pause between two looks is this fraction of the wait so far, within these bounds.
-const PAUSE_DIVISOR: u32 = 8;
-const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
-const LONGEST_PAUSE: Duration = Duration::from_millis(50);
-/// It is at least this long for each key that the worker polls, which bounds all of their reads.
-const PAUSE_PER_KEY: Duration = Duration::from_micros(500);
-/// A pop stands in line for this many of its keys, and looks at any others whoever came first.
-const MAX_QUEUED_KEYS: usize = 64;
-/// A timer cannot be cancelled, so none is set further ahead than this.
-const LONGEST_SLEEP: Duration = Duration::from_secs(10);
-pub const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
 const ENDED: &str = "UNAVAILABLE the connection is closing; this command had no effect";
 
 /// A key, with the type code of the collection that a pop wants there.

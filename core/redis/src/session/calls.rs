@@ -19,13 +19,11 @@ use crate::{
     commands::async_requests,
     error::{Error, Limit, NO_AGREED_TIME, STALE, is_not_final},
     limits::{
-        BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN,
+        BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_CALL_WAIT, MAX_EDIT_WAIT,
+        PROMPT_RUN, session_calls::BULK_BACKLOG_BYTES,
     },
     reply::outcome::OVERLOADED,
 };
-
-/// Commands that go alone are not queued, so they pass for a bulk load when this much input is waiting.
-const BULK_BACKLOG_BYTES: usize = BUFFER_BYTES / 4;
 
 impl Session {
     /// Runs commands until one needs the node. After each `receive`, `respond` and `written`, call it

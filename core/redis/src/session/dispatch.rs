@@ -10,21 +10,19 @@ use super::{
     Session, blocked::Blocked, calls::must_be_fresh, pipeline::Source, pubsub::answer_listener,
 };
 use crate::{
-    acl::NOT_LOGGED_IN,
-    acl::rate::OVER_RATE,
+    acl::{NOT_LOGGED_IN, rate::OVER_RATE},
     api::Response,
-    client::{Awaited, Client, multi::Block},
+    client::{Awaited, Client, PubSubReply, multi::Block},
     commands::{
         async_requests,
         command::{Command, Run},
         connection::BEFORE_LOGIN,
-        pubsub::{self, PubSubReply},
-        snapshots,
+        pubsub, snapshots,
         table::TABLE,
     },
     error::{Error, Limit, Result},
     limits::{BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_KEY_BYTES},
-    plan::{Compile, Plan},
+    plan::{Compile, Plan, publications::published_in},
     reply::outcome::OVERLOADED,
     resp::{Arguments, Frame, is},
 };
@@ -196,7 +194,7 @@ fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
     }
     let _activity = activity::enter_command(command.name, arguments.len());
     match (dispatch(client, command, arguments), command.run) {
-        (Err(Error::Deferred), _) if let Some(namespace) = pubsub::published_in(command.name) => {
+        (Err(Error::Deferred), _) if let Some(namespace) = published_in(command.name) => {
             pubsub::publish_alone(client, namespace, arguments)
         }
         (

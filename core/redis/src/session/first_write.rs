@@ -4,26 +4,17 @@
 //! Lettuce does not wait for replies within a block, so the end of a tail follows by itself, though it may
 //! take many reads. A caller outside a block waits for its reply, and so falls quiet.
 
-use std::time::Duration;
-
 use tallyport_model::Instant;
 
 use super::Session;
 use crate::{
     client::tail::Tail,
-    limits::{MAX_ARGUMENTS, MAX_BLOCK_COMMANDS, MAX_REQUEST_BYTES},
+    limits::{
+        MAX_BLOCK_COMMANDS,
+        first_write::{LONG_QUIET, MAX_HOLD, MAX_TAIL_BYTES, PACKET_BYTES, QUIET},
+    },
     resp::{Frame, Parser, is},
 };
-
-/// After so long a silence, the caller is taken to be waiting.
-const QUIET: Duration = Duration::from_millis(50);
-/// Input that could fill a packet gets longer, since the next packet may have been lost and be sent again.
-const PACKET_BYTES: usize = 1200;
-const LONG_QUIET: Duration = Duration::from_millis(300);
-/// A connection of many callers may never fall quiet.
-const MAX_HOLD: Duration = Duration::from_secs(1);
-/// No block that can commit takes more than this to send.
-const MAX_TAIL_BYTES: usize = MAX_REQUEST_BYTES + 16 * MAX_ARGUMENTS;
 
 /// What has been seen behind the write that is held.
 pub struct Lookahead {

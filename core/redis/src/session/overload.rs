@@ -12,21 +12,13 @@ use std::time::Duration;
 
 use tallyport_model::{Instant, coverage};
 
-use crate::limits::{BUFFER_BYTES, MAX_QUEUE_WAIT};
-
-const INTERVAL: Duration = Duration::from_millis(50);
-/// An overload begins when the backlog has grown in this many intervals in a row, and ends when
-/// there has been no excess to refuse in as many, or when the connection has been idle.
-const INTERVALS_TO_CHANGE: u32 = 6;
-/// In an overload, the pipeline holds what is served in this many intervals, or else the least.
-const INTERVALS_QUEUED: usize = 2;
-const LEAST_QUEUED: usize = 32;
-/// A connection is shared once about this many small writes, so far apart, have overlapped earlier commands.
-const OVERLAPS_OF_SHARED: u32 = 16;
-const OVERLAP_SPACING: Duration = Duration::from_millis(10);
-/// Client libraries gather a pipeline into larger pieces than this, which may end with whole commands.
-// mutant: pieces_pass_for_callers
-const SMALL_WRITE_BYTES: usize = 4 << 10;
+use crate::limits::{
+    BUFFER_BYTES, MAX_QUEUE_WAIT,
+    overload::{
+        INTERVAL, INTERVALS_QUEUED, INTERVALS_TO_CHANGE, LEAST_QUEUED, OVERLAP_SPACING,
+        OVERLAPS_OF_SHARED, SMALL_WRITE_BYTES,
+    },
+};
 
 #[derive(Default)]
 pub struct Overload {

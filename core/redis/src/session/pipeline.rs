@@ -31,14 +31,17 @@ use tallyport_model::{
 
 use self::{
     batch::Batching,
-    entry::{Entry, MAX_QUEUED_STEP_BYTES, Rare, StepQueue, id_and_steps},
-    key_order::{IDLE_CAPACITY, KeyOrder},
+    entry::{Entry, Rare, StepQueue, id_and_steps},
+    key_order::KeyOrder,
 };
 pub use self::{batch::has_succeeded, entry::Source};
 use crate::{
     api::{Call, Caller, Moment, Response, Sequence},
     client::{Awaited, Client, read_modify_write::ReadModifyWrite},
-    limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH, PROMPT_RUN},
+    limits::{
+        MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH, PROMPT_RUN, key_order::IDLE_CAPACITY,
+        pipeline_entry::MAX_QUEUED_STEP_BYTES,
+    },
     resp::Replies,
 };
 

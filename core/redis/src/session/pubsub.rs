@@ -8,6 +8,7 @@ use crate::{
     commands::{pubsub, table::TABLE},
     error::{Error, Result},
     limits::{BUFFER_BYTES, LARGE_COMMAND_BYTES},
+    plan::publications::published_in,
     resp::{Arguments, Frame},
 };
 
@@ -33,8 +34,7 @@ impl Session {
             && !self.client.modes.are_in_use()
             && let Some(Frame::Command(words)) = self.parser.peek()
             && words.size().bytes < LARGE_COMMAND_BYTES.get()
-            && let Some(namespace) =
-                TABLE.resolve(words).ok().and_then(|it| pubsub::published_in(it.name))
+            && let Some(namespace) = TABLE.resolve(words).ok().and_then(|it| published_in(it.name))
             && pubsub::publish_alone(&mut self.client, namespace, words.skip(1)).is_ok()
         {
             self.run_bytes += words.size().bytes;

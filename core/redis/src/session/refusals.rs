@@ -10,12 +10,9 @@ use crate::{
     client::multi::Block,
     commands::{async_requests, client::reply},
     error::{Limit, UNREAD},
+    limits::refusals::MAX_RUNS,
     resp::{Frame, integer, is},
 };
-
-/// `ASYNC` commands whose numbers are not evenly spaced may each take a run. Beyond this many runs
-/// the connection is ended, since its client would otherwise wait for ever.
-const MAX_RUNS: usize = 1 << 18;
 
 /// The refusals that are owed, in order.
 #[derive(Default)]

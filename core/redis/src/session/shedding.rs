@@ -13,19 +13,13 @@ use super::Session;
 use crate::{
     api::LoadShedder,
     commands::{async_requests, table::TABLE},
-    limits::{MAX_IN_FLIGHT_BYTES, REQUEST_TIME},
+    limits::{
+        MAX_IN_FLIGHT_BYTES, REQUEST_TIME,
+        shedding::{EARLINESS_DIVISOR, RATE_MEMORY, REFUSALS_PER_SERVED, RELEASED_TOGETHER},
+    },
     resends::{Fingerprint, ResendDetector},
     resp::{Frame, is},
 };
-
-/// The rate at which commands are served is measured over about this long.
-const RATE_MEMORY: Duration = Duration::from_secs(1);
-/// So many refusals are let go for each command that is served, so that the rate can grow.
-const REFUSALS_PER_SERVED: u32 = 2;
-/// A refusal may go this fraction of its time early, to share a packet with those before it.
-const EARLINESS_DIVISOR: u32 = 16;
-/// Refusals are released so many at a time, so that the waits for their marks overlap.
-const RELEASED_TOGETHER: usize = 32;
 
 /// The refusals that are being held, in the order in which they are due.
 #[derive(Default)]

@@ -12,10 +12,10 @@ use tallyport_model::{
 };
 
 use super::Group;
-use crate::{api::LogState, disk_verification::DiskStatus, membership::ConfChange};
-
-/// Besides proposals, an uncommitted tail may hold this many entries from elections and moves.
-const EMPTY_ENTRIES: u64 = 16;
+use crate::{
+    api::LogState, disk_verification::DiskStatus, limits::forced_reconfiguration::EMPTY_ENTRIES,
+    membership::ConfChange,
+};
 
 impl Group {
     /// The durable state. It is missing just after a restart, while

@@ -20,11 +20,9 @@ use crate::{
     api::{Need, Outlet},
     disk_verification::DiskStatus,
     leader::flow_control,
+    limits::steady::MAX_PUT_OFF_BYTES,
     raft::Role,
 };
-
-/// A follower that has more than this of its log in memory applies it without waiting for a tick.
-const MAX_PUT_OFF_BYTES: usize = 64 << 10;
 
 /// The entries after `answered` and through `taken` came by the short path, and have yet to be accepted.
 #[derive(Default)]
@@ -34,6 +32,13 @@ pub(super) struct Owed {
 }
 
 impl Group {
+    /// Starts to fetch what a flat message of this size will write, if it turns out to be an entry.
+    #[inline]
+    pub fn prefetch_entry(&mut self, size: usize) {
+        self.arena.prefetch(size);
+        self.ctx.log().prefetch_end();
+    }
+
     /// Takes a flat message that came from the node `sender`. Returns `None` if it is left for [`Group::receive`].
     #[inline(always)]
     pub fn receive_flat(

@@ -9,10 +9,7 @@ use std::collections::VecDeque;
 
 use tallyport_model::{ReplicaId, coverage, disk::Entry};
 
-use crate::context::Context;
-
-/// An append is large if it takes more than this fraction of `bytes_in_flight`.
-const LARGE_APPEND_DIVISOR: usize = 64;
+use crate::{context::Context, limits::flow_control::LARGE_APPEND_DIVISOR};
 
 /// The large appends that one follower has not yet accepted.
 #[derive(Default)]

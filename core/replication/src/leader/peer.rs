@@ -3,12 +3,12 @@
 use tallyport_model::{Instant, ReplicaId, disk::LogPressure, replication::Health};
 
 use super::flow_control::AppendWindow;
-use crate::{context::Context, quorum::Votes, snapshot::sender::SnapshotSender};
-
-/// A follower that has let this many heartbeats go by no longer counts as responsive.
-const MISSED_HEARTBEATS: u32 = 3;
-/// A follower is gaining if its lag has reached a new low within this fraction of the catch-up timeout.
-const GAINING_DIVISOR: u32 = 3;
+use crate::{
+    context::Context,
+    limits::leader_peer::{GAINING_DIVISOR, MISSED_HEARTBEATS},
+    quorum::Votes,
+    snapshot::sender::SnapshotSender,
+};
 
 pub(crate) struct Peer {
     pub id: ReplicaId,

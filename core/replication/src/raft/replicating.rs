@@ -267,7 +267,7 @@ impl Raft {
         if !quorum::is_quorum(&self.members, is_active) {
             return self.become_follower(self.term, None);
         }
-        (self.election_elapsed, self.transferee) = (0, None);
+        self.election_elapsed = 0;
         self.followers.iter_mut().for_each(|it| it.is_active = false);
     }
 

@@ -4,16 +4,12 @@
 //! last for minutes, and its leader would keep the log all that while. So a follower keeps its old rows until its
 //! worker has caught up with everything else, unless its group cannot commit without it.
 
-use std::time::Duration;
-
 use tallyport_model::Instant;
 
-use crate::context::Context;
-
-/// A follower counts as trailing for this long after it was last seen to be.
-const TRAILING_TTL: Duration = Duration::from_secs(1);
-/// A group needs the follower once it has said so for this long. Under a heavy load any group stalls briefly.
-const NEEDED_AFTER: Duration = Duration::from_secs(2);
+use crate::{
+    context::Context,
+    limits::pacing::{NEEDED_AFTER, TRAILING_TTL},
+};
 
 #[derive(Default)]
 pub(crate) struct SnapshotPacing {

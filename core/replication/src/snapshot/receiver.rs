@@ -9,14 +9,10 @@ use tallyport_model::{
     rows::SortedRows,
 };
 
-use crate::context::Context;
-
-/// Chunks that may wait for the engine before the next is fetched.
-const MAX_INGESTING: u64 = 2;
-/// The most chunks that are asked for before the first of them has come.
-pub(super) const MOST_IN_FLIGHT: usize = 6;
-/// One more is asked for whenever a chunk comes this soon, and one less otherwise. So a slow link has only one.
-const PROMPT: Duration = Duration::from_millis(100);
+use crate::{
+    context::Context,
+    limits::receiver::{MAX_INGESTING, MOST_IN_FLIGHT, PROMPT},
+};
 
 #[derive(Default)]
 pub(crate) struct SnapshotReceiver {

@@ -7,8 +7,7 @@ use tallyport_model::{
     rows::SortedRows,
 };
 
-use super::receiver::MOST_IN_FLIGHT;
-use crate::context::Context;
+use crate::{context::Context, limits::receiver::MOST_IN_FLIGHT};
 
 /// Sends at most one snapshot at a time to one follower.
 #[derive(Default)]

@@ -243,3 +243,25 @@ fn a_late_transferee_that_can_still_win_is_not_undercut_by_the_leader_that_gave_
         assert_eq!((harness.leader(), harness.report(1).term), (Some(1), term + 1));
     }
 }
+
+#[test]
+fn a_busy_leader_whose_round_trips_are_long_hands_over_at_its_first_try() {
+    for delay_ms in [100, 200, 300] {
+        let mut harness = Harness::new();
+        harness.run(1000);
+        let term = harness.report(0).term;
+        for link in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+            harness.delays_ms.insert(link, delay_ms);
+        }
+        harness.set_target(&[0, 1, 2], Some(1));
+        let write = |harness: &mut Harness| drop(harness.propose(0));
+        harness.within(5000, |harness| {
+            write(harness);
+            harness.group(0).is_transferring_leadership()
+        });
+        harness.within(4 * delay_ms + 100, |harness| {
+            write(harness);
+            harness.report(1).term == term + 1 && harness.leader() == Some(1)
+        });
+    }
+}

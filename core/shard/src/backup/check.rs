@@ -5,19 +5,17 @@
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, Threshold,
+    Blob,
     codec::Malformed,
     collections::CollectionKind,
     rows::{Range, Row},
 };
 
 use crate::{
+    limits::backup_check::PAGE_ROWS,
     mvcc::header::{self, Value},
     row_keys::{self, KeyRow, Space},
 };
-
-/// One load has this many rows, if it has not reached [`Range::MAX_BYTES`].
-const PAGE_ROWS: Threshold = Threshold::new(4096, 40);
 
 /// A pass over the keys, and then over the index of expiries. It is logged, so a new leader goes on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

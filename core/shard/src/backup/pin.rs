@@ -15,7 +15,7 @@
 //!
 //! A backup's pin is of this shard alone. It is opened and fixed at once, at this leader's clock.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use tallyport_model::{
     Address, Blob, Clock, HashSet, Instant, Slot, Timestamp, codec,
@@ -30,26 +30,14 @@ use crate::{
     context::{Caller, Context},
     ids::BatchId,
     keyspace::clocks::{self, Arrival},
+    limits::backup_pin::{FIRST_LEASE, LEASE, MAX_PATCH_BYTES, MAX_PINS},
     mvcc::{
         cache::{BlockedRequest, Cache},
         census::ReadPoint,
         header::Value,
     },
-    outbox::Outbox,
     row_keys::{self, Space},
 };
-
-/// Clients may hold so many pins, and backups as many more, so that neither can block the other.
-/// Each keeps the engine from discarding what is overwritten.
-const MAX_PINS: usize = 8;
-/// A pin whose patch would be larger is lost, and its coordinator tries again.
-const MAX_PATCH_BYTES: usize = 128 << 20;
-/// How long a pin lasts before its first renewal, and after each.
-const FIRST_LEASE: Duration = Duration::from_secs(4);
-const LEASE: Duration = Duration::from_secs(10);
-
-/// How long a write waits for pins. Its intents on other shards would be pushed after a second.
-pub const MAX_HOLD_BACK: Duration = Duration::from_millis(700);
 
 /// The pins that a leader holds or is making, by name.
 #[derive(Default)]
@@ -268,11 +256,23 @@ impl Pins {
         self.held.values().filter(is_drained).filter_map(|held| Some(held.fixed?.0)).collect()
     }
 
-    /// Takes a pin whose commits have all been applied to its third stage.
-    pub fn store(&mut self, id: PinId, outbox: &mut Outbox) {
-        let batch = outbox.open_batch();
-        outbox.expedite(batch);
-        self.held.get_mut(&id).expect("it is drained").state = PinState::Storing { batch };
+    /// Takes a pin whose commits have all been applied to its third stage. It is lost if it would have an expiry
+    /// without what came before it.
+    pub fn store(&mut self, Pin { id, at, expired_through, .. }: Pin, ctx: &mut Context) {
+        let held = self.held.get_mut(&id).expect("it is drained");
+        if let Some(time) = expired_through {
+            let (point, census) = (ReadPoint { at, expired_through }, &mut ctx.cache.census);
+            // mutant: pin_follows_sightings
+            if census.is_torn_at(point) || !census.take_in(point, None) {
+                let (_, caller) = held.fixed.expect("it is drained");
+                self.release(id, ctx);
+                return ctx.outbox.send(caller.reply(ControlResponse::Lost));
+            }
+            census.note_seen(Some(time.saturating_add(1)), at);
+        }
+        let batch = ctx.outbox.open_batch();
+        ctx.outbox.expedite(batch);
+        held.state = PinState::Storing { batch };
     }
 
     /// Finishes the pin that asked for this view. `retention_cutoff` is that of the shard's receipts.

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Bound};
 
 use slab::Slab;
 use tallyport_model::{
-    Blob, Threshold, Timestamp,
+    Blob, Timestamp,
     codec::{self, Malformed},
     control::{Content, ControlResponse, Entry, Page, Pin},
     history::{Epoch, PieceRequest},
@@ -23,6 +23,7 @@ use crate::{
     context::{Caller, Context},
     eval::plan::{Limits, Plan},
     ids::{BatchId, CacheLoad, LoadFor, LoadId},
+    limits::pinned_read::{MAX_PINNED_READS, PAGE_ROWS},
     mvcc::{
         cache::{BlockedRequest, Cache},
         census::ReadPoint,
@@ -31,12 +32,6 @@ use crate::{
     outbox::Outbox,
     row_keys::{self, KeyRow, Space},
 };
-
-/// Further reads of pins are dropped, and their coordinators ask again.
-const MAX_PINNED_READS: usize = 256;
-/// A page ends with this many rows, if it has not reached [`Range::MAX_BYTES`]. Trades wait while
-/// a worker converts it.
-const PAGE_ROWS: Threshold = Threshold::new(1024, 40);
 
 /// The reads and exports of pins that are waiting for the engine, or for a later turn.
 #[derive(Default)]

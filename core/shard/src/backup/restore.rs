@@ -6,44 +6,34 @@
 //! interruption is to run the same restore once more. A shard [checks](super::check) what it was
 //! given before it serves, or before it [stands by](super::standby).
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, Clock, Instant, SlotRange, Timestamp,
+    Instant,
     backup::standby::{
         Origin, PROMOTION, Provenance, RestoreNotes, RestoreReport, Restoring, SettingsOrder,
         StandbyOrder, StandbyState,
     },
     codec::{self, Malformed},
-    collections::CollectionKind,
-    control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
+    control::{ControlRequest, ControlResponse, Entry, RestorePhase},
     history::ShardQuery,
-    rows::{Change, Query, Range, Row},
-    step::UnixMillis,
+    rows::{Query, Range, Row},
 };
 
 use super::{
     check::Check,
     pin::Pins,
     standby::{self, Replayer},
+    target::{RestoreTarget, write_entry},
 };
 use crate::{
     Effect,
     context::{Caller, Context},
-    cost::MAX_CHANGE_BYTES,
     ids::{BatchId, LoadFor, LoadId},
-    mvcc::{
-        cache::Cache,
-        header::{KeyMeta, MAX_HEAD_BYTES, Value},
-    },
+    limits::{cost::MAX_CHANGE_BYTES, restore::DRAIN_TIME},
+    mvcc::{cache::Cache, header::MAX_HEAD_BYTES},
     outbox::Outbox,
-    row_keys::{self, FieldKey, Space},
-    txn::receipt_gc::ReceiptGc,
+    row_keys::{self, Space},
 };
-
-/// A claim that finds an empty shard busy shuts it for this long, in which time it is sent again.
-const DRAIN_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum State {
@@ -86,15 +76,6 @@ pub struct Restoration {
     finish: Option<(Caller, ControlRequest)>,
     /// One that waits for the engine to have the entries, and whether the engine has got on since it came.
     early_finish: Option<(Caller, ControlRequest, bool)>,
-}
-
-/// What a restore needs of its leader, besides a [`Context`].
-pub struct RestoreTarget<'a> {
-    pub receipt_gc: &'a mut ReceiptGc,
-    pub clock: &'a mut Clock,
-    pub batch_is_full: bool,
-    /// The slots that are the shard's own just now.
-    pub owned: SlotRange,
 }
 
 /// A search of the engine for receipts, which an empty shard does not have.
@@ -501,47 +482,6 @@ impl Restoration {
             (_, false) => outbox.put(row, &(mark, notes, provenance, &provenance.chosen_default)),
         }
         self.logged_in = outbox.open_batch();
-    }
-}
-
-/// Logs the rows of one entry of a backup. They bypass the cache.
-pub(super) fn write_entry(entry: Entry, at: Timestamp, outbox: &mut Outbox) {
-    let space = if entry.is_receipt() { Space::Receipts } else { Space::Data };
-    let head = row_keys::head(space, entry.slot(), &entry.name);
-    let meta = |kind, expires: Option<UnixMillis>| KeyMeta {
-        kind,
-        expires: expires.and_then(|at| at.max(1).try_into().ok()),
-    };
-    let mut put_field = |field: FieldKey, value: &[u8]| {
-        outbox.log(Change::Put { row: &row_keys::field(&head, &field), value })
-    };
-    let (value, meta) = match entry.content {
-        Content::Field { field, value } => return put_field(FieldKey::of(field), &value),
-        Content::Row { place, name, value } => {
-            return put_field(FieldKey::new(place, name), &value);
-        }
-        Content::String { value, expires } => {
-            (Value::String(value), meta(CollectionKind::HASH, expires))
-        }
-        Content::Collection { size, kind, expires, bytes } => {
-            (Value::Hash { fields: size, bytes }, meta(kind, expires))
-        }
-        Content::UnweighedCollection { size, kind, expires } => {
-            (Value::Hash { fields: size, bytes: 0 }, meta(kind, expires))
-        }
-        Content::Receipt(receipt) => {
-            (Value::String(Blob::new(&codec::encode(&receipt))), KeyMeta::default())
-        }
-    };
-    match &*value.in_head(space) {
-        value if meta == KeyMeta::default() => outbox.put(&head, &(at, value)),
-        value => outbox.put(&head, &(at, value, meta)),
-    }
-    if let Some(text) = value.text().filter(|_| value.is_long_text(space)) {
-        outbox.log(Change::Put { row: &row_keys::contents(&head), value: text });
-    }
-    if let Some(expires) = meta.expires {
-        outbox.log(Change::Put { row: &row_keys::expiry(expires.get(), &head), value: &[] });
     }
 }
 

@@ -9,7 +9,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
-    Blob, Instant, Slot, SlotRange, Threshold,
+    Blob, Instant, Slot, SlotRange,
     backup::{
         Delta, Patch,
         standby::{Chunk, Item, Round, StandbyState},
@@ -21,14 +21,18 @@ use tallyport_model::{
     step::MAX_VALUE_BYTES,
 };
 
-use super::restore::{RestoreTarget, write_entry};
 use crate::{
     Effect,
+    backup::target::{RestoreTarget, write_entry},
     context::Context,
     ids::{BatchId, KeyId, LoadFor, LoadId},
-    limits::entry_size::EntrySize,
+    limits::{
+        entry_size::EntrySize,
+        eviction::SWEEP_STEPS,
+        standby::{POLL_INTERVAL, STEP_BYTES, STEP_ITEMS},
+    },
     mvcc::{
-        cache::{BlockedRequest, Cache, SWEEP_STEPS, Stamp},
+        cache::{BlockedRequest, Cache, Stamp},
         header::{KeyMeta, Value},
         key::Part,
         overlay::Overlay,
@@ -36,12 +40,6 @@ use crate::{
     outbox::Outbox,
     row_keys::{self, FieldKey, Space},
 };
-
-/// The keys of so many items are loaded together, and as many of their fields as can take so many bytes.
-const STEP_ITEMS: Threshold = Threshold::new(256, 7);
-const STEP_BYTES: Threshold = Threshold::new(8 << 20, 200);
-/// How often it looks whether the log or the engine has caught up.
-const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What a leader knows of a round besides its logged [`StandbyState`].
 #[derive(Default)]

@@ -10,6 +10,7 @@ use tallyport_model::{
     step::{OpRef, OutputRef, Reason, TestRef},
 };
 
+use super::bounds::bounds_of;
 use crate::{
     mvcc::{
         fields::Name,
@@ -128,19 +129,6 @@ impl<'a> View<'a> {
     fn value(self) -> &'a Value {
         self.overlay.map_or(&self.key.value, |it| &it.value)
     }
-}
-
-/// The least and the most that pass a test, if it compares integers.
-#[inline(always)]
-pub fn bounds_of(test: TestRef) -> Option<(i128, i128)> {
-    let (min, max) = (i64::MIN.into(), i64::MAX.into());
-    Some(match test {
-        TestRef::Less(bound) => (min, i128::from(bound) - 1),
-        TestRef::AtMost(bound) => (min, bound.into()),
-        TestRef::Greater(bound) => (i128::from(bound) + 1, max),
-        TestRef::AtLeast(bound) => (bound.into(), max),
-        _ => return None,
-    })
 }
 
 /// The writes. Each returns the integer that is its output.

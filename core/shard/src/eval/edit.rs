@@ -10,25 +10,20 @@ use tallyport_model::{
 };
 
 use crate::{
+    limits::{
+        eval_edit::{
+            MAX_NAME_BYTES, MAX_PLACE_BYTES, MAX_PLACE_FIELDS, MAX_SLICE_BYTES, WHOLE_SLICE_FIELDS,
+        },
+        overlay::NAME_BYTES_PER_EFFORT,
+    },
     mvcc::{
         fields::{self, Entry},
         header::Value,
         key::Key,
-        overlay::{Edited, NAME_BYTES_PER_EFFORT, Overlay},
+        overlay::{Edited, Overlay},
     },
     row_keys::FieldKey,
 };
-
-/// A slice ends once it holds this much, however many fields were asked for.
-pub const MAX_SLICE_BYTES: usize = 1 << 20;
-/// As in Redis, a scan returns a small hash or set at once, whatever its `COUNT`.
-const WHOLE_SLICE_FIELDS: usize = 512;
-/// Fields that share a place come in one slice. Chance puts two or three there, but names can be
-/// made to collide, so a place that holds more than either of these is refused.
-const MAX_PLACE_FIELDS: usize = 1024;
-const MAX_PLACE_BYTES: usize = 4 * MAX_SLICE_BYTES;
-/// No client can give a field a longer name than this.
-const MAX_NAME_BYTES: u64 = 4 << 10;
 
 type Result<T = Output> = std::result::Result<T, Reason>;
 

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use tallyport_model::{
-    Blob, Threshold, Timestamp,
+    Blob, Timestamp,
     collections::{
         Access, CollectionKind, CollectionOp, FieldKey, MAX_ROW_NAME_BYTES, MAX_ROWS, Rows,
         sorted_set::MAX_LISTED,
@@ -17,18 +17,16 @@ use tallyport_model::{
 };
 
 use crate::{
-    cost::MAX_OUTPUT_BYTES,
+    limits::{
+        cost::MAX_OUTPUT_BYTES,
+        ordered::{MAX_LACKED_ROWS, READ_AHEAD_ROWS},
+    },
     mvcc::{
         header::{Growth, KeyMeta, Value},
         key::{Key, Part},
         overlay::Overlay,
     },
 };
-
-/// One trial of a request's steps notes no more missing rows than this.
-pub const MAX_LACKED_ROWS: Threshold = Threshold::new(16_384, 9);
-/// A page has this many rows more than its step wants, for the steps that will follow it.
-const READ_AHEAD_ROWS: Threshold = Threshold::new(64, 1);
 
 /// The rows that a request's steps have gone through, or have looked for in vain.
 #[derive(Default)]

@@ -12,12 +12,13 @@ mod order;
 mod spent;
 mod timed;
 mod trial;
+pub mod writes;
 
 use std::{cell::RefCell, collections::BTreeMap};
 
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, HashSet, Threshold,
+    Blob, HashSet,
     activity::{self, Action, RequestName, Scope},
     codec,
     collections::{CollectionKind, tail::Turn},
@@ -39,11 +40,16 @@ use self::{
     spent::Spent,
 };
 use crate::{
-    cost::{MAX_CHANGE_BYTES, MAX_OLD_VALUE_BYTES, MAX_OUTPUT_BYTES},
-    eval::sample::Draws,
-    history::{Effects, Writes},
+    eval::{
+        plan::writes::{Effects, Writes},
+        sample::Draws,
+    },
     ids::{BatchId, KeyId},
     keyspace::steps::Keyspace,
+    limits::{
+        cost::{MAX_CHANGE_BYTES, MAX_OLD_VALUE_BYTES, MAX_OUTPUT_BYTES},
+        eval_plan::{FEW_STEPS, MAX_SHARING_STEPS},
+    },
     locks::{LockRequest, LockTable, Members, add_requests},
     mvcc::{
         cache::Cache,
@@ -53,14 +59,6 @@ use crate::{
     },
     row_keys::{FieldKey, Space},
 };
-
-/// A request's steps in one shard run in one turn, so it may have no more than this.
-const MAX_STEPS: usize = 125_000;
-/// So many steps fit in a log entry, whatever their keys and values.
-const FEW_STEPS: Threshold = Threshold::new(16, 2);
-
-/// A request with more steps than this in one shard locks its collections whole.
-const MAX_SHARING_STEPS: usize = 1024;
 
 type Overlays = SmallVec<[Overlay; 4]>;
 
@@ -325,8 +323,12 @@ impl Plan {
         matches!(fault.reason, Reason::Guard | Reason::Watch).then_some(fault)
     }
 
-    /// Runs the steps on the newest values, changing nothing.
-    pub fn evaluate(&self, cache: &Cache) -> Result<Evaluation, StepError> {
+    /// Runs the chosen steps on the newest values, changing nothing.
+    pub fn evaluate(
+        &self,
+        cache: &Cache,
+        chosen: impl Fn(&Step, KeyId) -> bool,
+    ) -> Result<Evaluation, StepError> {
         let too_large = StepError { reason: Reason::TooLarge, position: 0 };
         // An intent logs the steps themselves. A few always fit.
         let is_long = self.steps.len() > FEW_STEPS.get();
@@ -334,7 +336,7 @@ impl Plan {
         {
             return Err(too_large);
         }
-        let (mut evaluation, outputs) = self.run(cache, Spent::new(false), |_, _| true)?;
+        let (mut evaluation, outputs) = self.run(cache, Spent::new(false), chosen)?;
         if self.has_script_ops() {
             self.check_times(&evaluation, cache)?;
         }

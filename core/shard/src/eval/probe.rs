@@ -9,10 +9,14 @@
 //! memory. So an intent's replay pops the members that its evaluation returned, on any leader.
 
 use fastrand::Rng;
-use tallyport_model::{Blob, HashSet, Threshold, coverage, step::Reason};
+use tallyport_model::{Blob, HashSet, coverage, step::Reason};
 
 use crate::{
     eval::ordered::RowWork,
+    limits::eval_probe::{
+        MAX_HITS, MAX_LISTED, MAX_LOADS, MAX_MEASURED_BYTES, MEASURED_ROWS, PAGE_ROWS, RANKS,
+        ROWS_PER_HIT, WINDOW_ROWS,
+    },
     mvcc::{
         header::Value,
         key::{Key, Part},
@@ -20,23 +24,6 @@ use crate::{
     },
     row_keys::FieldKey,
 };
-
-/// A window holds so many rows on average. One in 100,000 holds more than there are ranks.
-const WINDOW_ROWS: u64 = 2;
-const RANKS: u64 = 10;
-/// A probe loads at most so many rows at a time, or one if values are long.
-const PAGE_ROWS: u64 = 4;
-/// About how many rows are loaded for each hit.
-const ROWS_PER_HIT: u64 = RANKS / WINDOW_ROWS * PAGE_ROWS;
-/// So many rows are measured to learn how densely they lie, unless their values are longer than this.
-const MEASURED_ROWS: usize = 32;
-const MAX_MEASURED_BYTES: usize = 4 << 10;
-/// A larger draw cannot afford its probes. It lists a collection of up to so many fields whole, and from
-/// any other it takes all that this many windows hold. Those neighbours are then drawn together.
-const MAX_HITS: Threshold = Threshold::new(4096, 40);
-const MAX_LISTED: Threshold = Threshold::new(1 << 17, 100);
-/// A step asks for no more pages than this at a time.
-const MAX_LOADS: usize = 1024;
 
 /// About how many of a large collection's fields a draw of so many loads.
 pub fn rows_loaded(count: u64, value: &Value) -> u64 {

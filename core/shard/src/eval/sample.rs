@@ -14,7 +14,10 @@ use tallyport_model::{
 };
 
 use crate::{
-    cost::MAX_OUTPUT_BYTES,
+    limits::{
+        cost::MAX_OUTPUT_BYTES,
+        sample::{BYTES_PER_DRAW, MAX_DRAWS, SPARE_BYTES, SPARE_FIELDS},
+    },
     mvcc::{
         header::Value,
         key::Key,
@@ -22,16 +25,6 @@ use crate::{
     },
     row_keys::FieldKey,
 };
-
-/// A stretch has this many fields to spare, or fewer if they would take more than these bytes.
-const SPARE_FIELDS: usize = 64;
-const SPARE_BYTES: usize = 64 << 10;
-/// One request may draw no more different fields than this from all of a shard's keys.
-pub const MAX_DRAWN: usize = 100_000;
-/// What each drawn field counts for in a reply, besides its bytes.
-const BYTES_PER_DRAW: usize = 32;
-/// No reply has room for more draws than this, so a step that asks for more fails at once.
-pub const MAX_DRAWS: u64 = (MAX_OUTPUT_BYTES / BYTES_PER_DRAW) as u64;
 
 /// What all of a request's steps may draw from one key.
 #[derive(Debug, Clone, Copy)]

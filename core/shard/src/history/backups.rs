@@ -9,10 +9,7 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use crate::{outbox::Outbox, row_keys};
-
-/// Beyond this many, the backup that is furthest behind is forgotten.
-const MAX_BACKUPS: usize = 8;
+use crate::{limits::backups::MAX_BACKUPS, outbox::Outbox, row_keys};
 
 /// For each backup's ID, the time of its latest checkpoint.
 #[derive(Default, Serialize, Deserialize)]

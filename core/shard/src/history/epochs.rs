@@ -7,10 +7,7 @@ use tallyport_model::{
 };
 
 use super::History;
-use crate::{outbox::Outbox, row_keys};
-
-/// Beyond so many leaders within the retention period, the oldest cursors are refused.
-const MAX_EPOCHS: usize = 1 << 15;
+use crate::{limits::epochs::MAX_EPOCHS, outbox::Outbox, row_keys};
 
 /// The latest epoch has a row of its own, since each seal changes it.
 pub struct Epochs {

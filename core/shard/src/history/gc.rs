@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Clock, Instant, Threshold, Timestamp,
+    Clock, Instant, Timestamp,
     codec::Malformed,
     coverage,
     history::TimeBucket,
@@ -26,20 +26,10 @@ use super::{
 use crate::{
     context::Context,
     ids::LoadFor,
+    limits::history_gc::{LEASE_INTERVAL, MAX_INTERVAL, MAX_LOG_INTERVAL, MAX_SPEEDUP, PAGES},
     outbox::Outbox,
     row_keys::{self, RowName},
 };
-
-/// How many pages are looked at in one sweep, which is what paces their deletion.
-const PAGES: Threshold = Threshold::new(256, 4);
-/// The longest that a page outlives the retention period.
-const MAX_INTERVAL: Duration = Duration::from_secs(10);
-/// The interval while changes are recorded only for a backup.
-const LEASE_INTERVAL: Duration = Duration::from_secs(1);
-/// The retention cutoff moves at most this many times as fast as the monotonic clock.
-const MAX_SPEEDUP: u32 = 2;
-/// The most of the retention cutoff's progress that a change of leader can lose.
-const MAX_LOG_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Gc {

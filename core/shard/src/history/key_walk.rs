@@ -7,7 +7,7 @@
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Blob, Slot, Threshold, Timestamp,
+    Blob, Slot, Timestamp,
     codec::{self, Malformed},
     coverage,
     history::{ChangeRecord, KeyCursor, KeyQuery, Position, QueryResult, TimeBucket},
@@ -16,14 +16,10 @@ use tallyport_model::{
 
 use super::pages::{self, Item, Loaded};
 use crate::{
+    limits::key_walk::{MAX_FRUITLESS, ROWS},
     mvcc::header,
     row_keys::{self, RowName, Space},
 };
-
-/// How many index rows, or pages of one bucket, one load asks for.
-const ROWS: Threshold = Threshold::new(64, 2);
-/// A walk ends after it has read this many buckets that gave it nothing, and the next page goes on.
-const MAX_FRUITLESS: Threshold = Threshold::new(256, 3);
 
 pub struct KeyWalk {
     key: Blob,

@@ -22,16 +22,9 @@ use tallyport_model::{
 use super::History;
 use crate::{
     context::{Caller, Context},
+    limits::leases::{COUNT_INTERVAL, MAX_COUNT, MAX_LEASES},
     row_keys,
 };
-
-/// Further backups are refused.
-const MAX_LEASES: usize = 64;
-/// The most of a lease's age that a change of leader can lose.
-const COUNT_INTERVAL: Duration = Duration::from_secs(1);
-/// The most that one count takes off a lease. A leader that was later than this stood still, and could
-/// not have renewed it.
-const MAX_COUNT: Duration = Duration::from_secs(3);
 
 /// What a shard has promised to backups.
 #[derive(Default, Serialize, Deserialize)]

@@ -6,11 +6,9 @@
 //!
 //! Writes never wait for a query, and a query leaves nothing behind once it is answered.
 
-use std::time::Duration;
-
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, Instant, Threshold, Timestamp,
+    Address, Blob, Clock, Instant, Timestamp,
     codec::Malformed,
     control::ControlResponse,
     coverage,
@@ -29,17 +27,10 @@ use super::{
 use crate::{
     context::{Caller, Context},
     ids::LoadFor,
+    limits::queries::{MAX_QUERIES, MAX_RUNNING, MAX_WAIT, POLL_INTERVAL},
     outbox::Letter,
     txn::intents::Intents,
 };
-
-/// Further queries are dropped, and their coordinators ask again.
-const MAX_QUERIES: usize = 256;
-/// Further queries wait in order. One page of records can take megabytes, and each query loads its own.
-const MAX_RUNNING: Threshold = Threshold::new(4, 2);
-/// How often a query that cannot start looks again, and for how long.
-const POLL_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Queries {

@@ -21,9 +21,12 @@ use super::{
 };
 use crate::{
     context::Context,
-    cost::MAX_OLD_VALUE_BYTES,
-    eval::plan::{Evaluation, Plan},
+    eval::plan::{
+        Evaluation, Plan,
+        writes::{Effects, Writes},
+    },
     ids::KeyId,
+    limits::{cost::MAX_OLD_VALUE_BYTES, history_record::MAX_SHORTCUTS},
     locks::{LockRequest, only_adds},
     mvcc::{
         cache::{ReceiptPlace, Stamp},
@@ -36,9 +39,6 @@ use crate::{
     row_keys,
     txn::intents::Intents,
 };
-
-/// Beyond this many keys, [`Shortcuts`] starts afresh.
-const MAX_SHORTCUTS: usize = 256;
 
 /// The keys whose last write changed nothing: the version that it left, and where its record points.
 #[derive(Default)]
@@ -64,21 +64,6 @@ impl Shortcuts {
         }
         self.0.insert(key.name.clone(), (at, target));
     }
-}
-
-/// What some steps have been found to do, and the locks under which they do so.
-pub struct Writes<'a> {
-    pub keys: &'a [KeyId],
-    /// In the order of the keys. Any on the receipt comes last.
-    pub requests: &'a [LockRequest],
-    pub effects: Effects<'a>,
-}
-
-pub enum Effects<'a> {
-    /// One for each lock on a key of the steps, and the flat steps in which their values lie.
-    Edits(&'a [key::edits::Edit], &'a [u8]),
-    /// One for each key, and the steps' plan unless they ran in a draft.
-    Overlays(&'a mut [Overlay], Option<&'a Plan>),
 }
 
 /// Each key, with the locks on it and on its fields.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Blob, Threshold,
+    Blob,
     codec::{self, Malformed},
     history::{
         ChangeRecord, Epoch, MAX_RUN_BYTES, Partition, PieceRequest, Position, QueryResult, Run,
@@ -13,19 +13,12 @@ use tallyport_model::{
 };
 
 use super::pages::{self, Item, Loaded};
-use crate::row_keys::{self, RowName};
-
-/// How many pages one load asks for, for a backup and for chosen transactions.
-const DENSE_ROWS: Threshold = Threshold::new(64, 3);
-const SPARSE_ROWS: Threshold = Threshold::new(8, 2);
-/// A scan of the feed ends after so many loads, so that its answer is never late.
-const MAX_LOADS: Threshold = Threshold::new(64, 2);
-/// Records up to this size are never abridged, since that costs their reader another round.
-const SMALL_BYTES: Threshold = Threshold::new(32 << 10, 200);
-/// A record of up to this size is not decoded to see how long its line is.
-const PLAIN_BYTES: Threshold = Threshold::new(512, 60);
-/// A leader remembers so many [`Gaps`].
-const MAX_GAPS: usize = 8;
+use crate::{
+    limits::history_scan::{
+        DENSE_ROWS, MAX_GAPS, MAX_LOADS, PLAIN_BYTES, SMALL_BYTES, SPARSE_ROWS,
+    },
+    row_keys::{self, RowName},
+};
 
 /// Stretches of the feed that have no record, and end just before one that is too large for a page.
 /// Without them, a consumer would have that record loaded again for every page until it got there.

@@ -1,7 +1,7 @@
 //! Requests that wait for other nodes' wall clocks, before they may see a key that [expires](super::expiry)
 //! or date a commit.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use tallyport_model::{
     Clock, Instant, Mark, NodeId, coverage, protocol::Refusal, step::UnixMillis,
@@ -11,13 +11,11 @@ use crate::{
     Effect,
     eval::plan::Plan,
     ids::RoundId,
+    limits::clocks::CLOCK_INTERVAL,
     mvcc::cache::{BlockedRequest, Cache},
     outbox::Outbox,
     wait::{Halt, Wait},
 };
-
-/// How often the clocks are read while a request waits for them.
-const CLOCK_INTERVAL: Duration = Duration::from_millis(4);
 
 /// No request lives this long.
 const HORIZON_MILLIS: UnixMillis = 10_000;

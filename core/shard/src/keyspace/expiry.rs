@@ -31,10 +31,14 @@ use tallyport_model::{
 
 use super::clocks::{AwaitingClocks, expiry_times};
 use crate::{
-    backup::pin::{MAX_HOLD_BACK, Pins},
+    backup::pin::Pins,
     context::Context,
-    eval::plan::Plan,
-    history::{Effects, History, Origin, Writes},
+    eval::plan::{
+        Plan,
+        writes::{Effects, Writes},
+    },
+    history::{History, Origin},
+    limits::backup_pin::MAX_HOLD_BACK,
     locks::{LockId, LockTable, Mode},
     mvcc::{
         cache::{Cache, Stamp},
@@ -135,7 +139,7 @@ pub fn finish_expiry(
         for id in plan.keys() {
             let key = &ctx.cache[id];
             let time = key.meta.expires.expect("it is overdue").get();
-            let expiry = Expiry { time, at: stamp.at, version: key.version };
+            let expiry = Expiry { time, at: stamp.at, seen_from: stamp.at, version: key.version };
             ctx.cache.census.note_expiry(id, expiry, ctx.outbox);
         }
         // Every shard's expiries have one incarnation, so in the feed the slot tells them apart.

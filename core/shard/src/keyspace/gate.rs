@@ -13,8 +13,6 @@
 //! ordered after the attempt, and cannot change what it saw. So the gate then opens, and the intent keeps
 //! only the locks of the keys that it names.
 
-use std::time::Duration;
-
 use tallyport_model::{
     Clock, coverage,
     protocol::{Attempt, Refusal},
@@ -23,12 +21,10 @@ use tallyport_model::{
 
 use crate::{
     Tuning,
+    limits::keyspace_gate::AGE_MARGIN,
     locks::{HolderStatus, Owner},
     txn::intents::{Intent, Intents},
 };
-
-/// An anchor of an earlier release checks an attempt's age a moment before it picks the timestamp.
-const AGE_MARGIN: Duration = Duration::from_millis(250);
 
 /// The jobs and intents that have closed the gate. Those that have ended are dropped when it is next
 /// approached.

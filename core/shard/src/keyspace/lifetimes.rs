@@ -9,8 +9,17 @@ use super::{clocks, steps::covers};
 use crate::{
     eval::plan::Plan,
     ids::KeyId,
+    limits::census::DENSE_EXPIRY_MILLIS,
     mvcc::{cache::Cache, census::ReadPoint},
 };
+
+/// Whether a read counts keys just after one has expired, so that another will probably go before it ends.
+pub fn is_likely_torn(swept: Option<UnixMillis>, seen: Lifetimes, cache: &Cache) -> bool {
+    let since = swept
+        .zip(cache.census.expired_through(None))
+        .map(|(now, expired)| now.saturating_sub(expired));
+    seen.soonest.and(seen.expired).is_some() && since.is_some_and(|it| it < DENSE_EXPIRY_MILLIS)
+}
 
 /// What a plan sees of expiry. If it counts keys, all whose time is before `swept` must have gone.
 pub fn seen_by(
@@ -47,7 +56,7 @@ pub fn seen_by(
                 continue;
             }
         }
-        seen.expired = seen.expired.max(census.expired_through(None));
+        seen.expired = seen.expired.max(census.any_expired_by(point.at));
     }
     seen.soonest = seen.soonest.filter(|&time| !clocks::is_far_off(time, clock));
     // Clocks that were fast must not have every later request wait for the time that they showed.

@@ -1,12 +1,8 @@
 //! Requests that wait for a state of the whole shard.
 
-use std::time::Duration;
-
 use tallyport_model::Instant;
 
-use crate::mvcc::cache::BlockedRequest;
-
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+use crate::{limits::polled::POLL_INTERVAL, mvcc::cache::BlockedRequest};
 
 /// The few requests that wait for a state of the whole shard. No one event ends such a wait, so they
 /// are simply tried again.

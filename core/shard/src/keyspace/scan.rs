@@ -9,7 +9,7 @@
 
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, Slot, Threshold, Timestamp,
+    Address, Blob, Clock, Slot, Timestamp,
     codec::Malformed,
     control::{ControlResponse, Pin},
     coverage,
@@ -23,17 +23,11 @@ use crate::{
     backup::pin::Pins,
     context::{Caller, Context},
     ids::{BatchId, LoadFor, LoadId},
+    limits::keyspace_scan::{MAX_NAMES, MAX_SCANS, NAME_OVERHEAD},
     mvcc::key::Key,
     outbox::{Letter, Outbox},
     row_keys::{self, Space},
 };
-
-/// Further scans are dropped, and their coordinators ask again.
-const MAX_SCANS: usize = 256;
-/// A scan that asks for more keys than this gets this many.
-const MAX_NAMES: Threshold = Threshold::new(2048, 5);
-/// Among keys that share a cursor, each counts as so much longer than its name.
-const NAME_OVERHEAD: usize = 64;
 
 /// The scans that are waiting for the engine.
 #[derive(Default)]

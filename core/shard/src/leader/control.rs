@@ -11,7 +11,7 @@ use tallyport_model::{
 
 use super::Leader;
 use crate::{
-    backup::restore::RestoreTarget,
+    backup::target::RestoreTarget,
     context::{Caller, context},
     ids::LoadFor,
     limits::{
@@ -189,11 +189,11 @@ impl Leader {
 
     pub(super) fn sweep_pins(&mut self, clock: &Clock) {
         self.pins.sweep(clock.now(), context!(self));
-        for Pin { id, expired_through, .. } in self.pins.drained() {
+        for pin in self.pins.drained() {
             let ctx = context!(self);
-            let end = expired_through.map(|time| time.saturating_add(1));
+            let end = pin.expired_through.map(|time| time.saturating_add(1));
             if end.is_none_or(|end| self.expirer.sweep_until(end, &self.jobs, clock, ctx)) {
-                self.pins.store(id, &mut self.outbox);
+                self.pins.store(pin, ctx);
             }
         }
     }

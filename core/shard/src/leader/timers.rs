@@ -7,18 +7,19 @@
 //! Its node asks for the deadline several times for each request. A calm leader keeps the answer until it is
 //! [stirred](Leader::stir), as it is by everything but a request that takes the short path.
 
-use tallyport_model::{Clock, Instant, Threshold, consistency::Consistency, coverage, verify};
+use tallyport_model::{Clock, Instant, consistency::Consistency, coverage, verify};
 
 use super::Leader;
 use crate::{
-    Tuning, backup::restore::RestoreTarget, context::context, mvcc::cache,
+    Tuning,
+    backup::target::RestoreTarget,
+    context::context,
+    limits::{
+        eviction::SWEEP_STEPS,
+        timers::{COLLECTIONS_PER_SWEEP, MANY_COMMITS},
+    },
     txn::context::txn_context,
 };
-
-/// A shard that remembers so many commits frees the old ones in this many parts, since every read on its
-/// worker waits meanwhile.
-const MANY_COMMITS: Threshold = Threshold::new(2048, 64);
-const COLLECTIONS_PER_SWEEP: u32 = 8;
 
 const NEVER: Instant = Instant(u64::MAX);
 
@@ -81,7 +82,9 @@ impl Leader {
         let intents = self.sweep_intents(clock);
         self.sweep_jobs(clock);
         self.jobs.lines.sweep(now, txn_context!(self));
-        self.readers.sweep(now, txn_context!(self));
+        for attempt in self.readers.sweep(now, txn_context!(self)) {
+            self.resume_after_precedents(attempt, clock);
+        }
         self.answer_open_pins(clock);
         self.sweep_pins(clock);
         for request in std::mem::take(&mut self.pins.held_back) {
@@ -90,7 +93,7 @@ impl Leader {
         self.delegated_sums.sweep(now, &self.tuning);
         let records = self.txn_records.sweep(now, &self.tuning, &mut self.outbox);
         self.old_versions.forget(&mut self.cache, &self.tuning, now);
-        self.cache.trim(cache::SWEEP_STEPS);
+        self.cache.trim(SWEEP_STEPS);
         self.admit_loads(clock);
         self.wake_waiters(clock);
         // An intent or a page that is made later has longer than this before it needs a sweep, and

@@ -1,4 +1,4 @@
-//! Why no log entry is larger than [`MAX_ENTRY_BYTES`], whatever arrives in one turn.
+//! Why no log entry is larger than [`MAX_ENTRY_BYTES`](tallyport_model::rows::MAX_ENTRY_BYTES), whatever arrives in one turn.
 //!
 //! An entry that cannot be sent would stop its shard for good, since every later leader would try to
 //! send it again. Two kinds of thing go into an entry:
@@ -10,31 +10,23 @@
 //!   batch is full, because other shards wait for them. Should they take it to its
 //!   [limit](EntrySize::is_at_limit), messages are dropped as the network might drop them.
 
-use tallyport_model::{
-    coverage, protocol::Refusal, request::MAX_RECEIPT_BYTES, rows::MAX_ENTRY_BYTES, step::Outputs,
-};
+use tallyport_model::{coverage, protocol::Refusal, request::MAX_RECEIPT_BYTES, step::Outputs};
 
 use crate::{
     Tuning,
-    cost::MAX_CHANGE_BYTES,
     eval::plan::{Evaluation, Plan},
+    limits::{
+        cost::MAX_CHANGE_BYTES,
+        entries::{
+            LEAST_FOR_RECORDS, LIMIT_BYTES, MAX_FULL_BYTES, MAX_OUTCOME_BYTES, SMALL_REPLY_BYTES,
+        },
+    },
     mvcc::cache::Cache,
     outbox::Outbox,
     txn::records::TxnRecords,
 };
 
-/// The most that [`Tuning::max_batch_bytes`](crate::Tuning::max_batch_bytes) can allow.
-const MAX_FULL_BYTES: usize = 4 << 20;
-/// A record and a receipt, each with an integer for every one of 250,000 steps.
-const MAX_OUTCOME_BYTES: usize = 6 << 20;
-/// Room for the notes of the requests that are already parked when messages begin to be dropped.
-const RESERVE_BYTES: usize = 8 << 20;
-const LIMIT_BYTES: usize = MAX_ENTRY_BYTES - RESERVE_BYTES;
 const _: () = assert!(MAX_FULL_BYTES + MAX_CHANGE_BYTES + MAX_OUTCOME_BYTES < LIMIT_BYTES);
-/// Replies up to this size are bounded well enough by their number.
-const SMALL_REPLY_BYTES: usize = 1 << 10;
-/// However small the cache, the replies in transaction records may take this much.
-const LEAST_FOR_RECORDS: usize = 4 << 20;
 
 /// The size of the open batch at one moment.
 #[derive(Clone, Copy)]

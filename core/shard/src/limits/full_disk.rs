@@ -17,20 +17,9 @@ use tallyport_model::Instant;
 
 use crate::{
     eval::plan::{Evaluation, Plan},
+    limits::disk_reserve::{BURST, BYTES_A_SECOND, RECEIPT_BYTES, SWEEP_LEAD, SWEEP_STEP},
     mvcc::{cache::Cache, header::Value, key::Key, overlay::Overlay},
 };
-
-/// Generously more than a receipt takes on disk, apart from the reply that it holds.
-const RECEIPT_BYTES: usize = 1024;
-/// A bucket gains this much, so that a cure is never impossible.
-const BYTES_A_SECOND: u32 = RECEIPT_BYTES as u32;
-/// It holds what it gains in this long: 10,000 receipts, each of which can be for a thousand deletes.
-const BURST: Duration = Duration::from_secs(10_000);
-/// The time that the sweep takes over each small key. It holds on any full disk, since an unpaced sweep
-/// can spend a small reserve before the leader hears that it is short.
-const SWEEP_STEP: Duration = Duration::from_millis(2);
-/// How far the sweep may be ahead of that pace.
-const SWEEP_LEAD: Duration = Duration::from_secs(1);
 
 /// How much of their reserve the shard's full disks have left. Its number is what a byte then costs.
 #[derive(Default, Clone, Copy)]

@@ -6,10 +6,7 @@
 
 use tallyport_model::protocol::Attempt;
 
-use crate::{ids::BatchId, outbox::Outbox};
-
-/// The strings under way may add up to this. One request may always go alone.
-const MAX_BYTES: usize = 1 << 20;
+use crate::{ids::BatchId, limits::edits_in_flight::MAX_BYTES, outbox::Outbox};
 
 #[derive(Default)]
 pub struct LargeEdits(Vec<LargeEdit>);

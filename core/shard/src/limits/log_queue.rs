@@ -7,7 +7,7 @@
 //! for some, in order, where it can still be refused. Small writes never wait, and so they must
 //! not be able to take all of the room.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use tallyport_model::{
     Instant, coverage,
@@ -17,21 +17,10 @@ use tallyport_model::{
 use super::entry_size::EntrySize;
 use crate::{
     ids::BatchId,
+    limits::queued_entries::{HORIZON, LEAST_BYTES, MAX_WAIT, MAX_WAITING_BYTES},
     outbox::Outbox,
     wait::{Halt, Wait},
 };
-
-/// A write is taken while no more than this of sizeable writes is uncommitted, however slow the log is.
-const LEAST_BYTES: u64 = 256 << 10;
-/// Beyond that, as much may be uncommitted as was both proposed and committed in this time. A full
-/// log then takes half of this time to commit an entry.
-const HORIZON: Duration = Duration::from_millis(500);
-/// A write that has waited this long is refused as busy. So is one that has only this much time left,
-/// since a log that has no room is slow to commit.
-const MAX_WAIT: Duration = Duration::from_millis(500);
-/// So is one that finds this much waiting. With room for only one, the coordinator that had just been
-/// answered would always take that place.
-const MAX_WAITING_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct LogQueue {

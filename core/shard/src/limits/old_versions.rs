@@ -6,10 +6,11 @@
 use tallyport_model::Instant;
 
 use super::shared_room::Share;
-use crate::{Tuning, mvcc::cache::Cache};
-
-const MAX_LOAN_BYTES: usize = 4 << 20;
-const ALL_LOANS_BYTES: usize = 8 * MAX_LOAN_BYTES;
+use crate::{
+    Tuning,
+    limits::loans::{ALL_LOANS_BYTES, MAX_LOAN_BYTES},
+    mvcc::cache::Cache,
+};
 
 #[derive(Default)]
 pub struct OldVersions {

@@ -5,26 +5,18 @@
 //! is made until the engine has it, and none is made while the room is spent. One that can still be
 //! refused is refused as busy. A committed intent waits, and comes before those.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
-use tallyport_model::{Instant, Threshold, protocol::Attempt};
+use tallyport_model::{Instant, protocol::Attempt};
 
 use super::shared_room::{Share, SharedRoom};
 use crate::{
     Tuning,
     eval::plan::{Evaluation, Plan},
     ids::BatchId,
+    limits::names::{BATCHES, LEAST_BYTES, MAX_HOLD, POLL_INTERVAL},
     mvcc::cache::Cache,
 };
-
-/// Smaller changes are bounded well enough by the size of a batch.
-const LEAST_BYTES: Threshold = Threshold::new(256 << 10, 64);
-/// The room is this many full batches. Any one change may overdraw it.
-const BATCHES: usize = 8;
-/// Room is given back after this long in any case, so that a shard which cannot commit stops no other.
-const MAX_HOLD: Duration = Duration::from_secs(2);
-/// Nothing tells a shard that another has given room back.
-const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// One leader's use of the room.
 #[derive(Default)]

@@ -1,25 +1,11 @@
 //! How often a key is wanted in a way that cannot simply be shared, and its rank in the order of locks.
 
-use std::time::Duration;
+use tallyport_model::{Instant, protocol::LockRank};
 
-use tallyport_model::{Instant, Threshold, protocol::LockRank};
-
-/// Requests are counted over windows of this length.
-const WINDOW: Duration = Duration::from_millis(125);
-const WINDOWS_A_SECOND: u32 = 1000 / WINDOW.as_millis() as u32;
-/// The smoothed rate loses this fraction of itself in each window, and gains as much of the new rate.
-const SMOOTHING_DIVISOR: u32 = 4;
-/// After this many idle windows, nothing is left of any smoothed rate.
-const MAX_IDLE_WINDOWS: u32 = 48;
-/// Keys that are wanted less often than twice this, a second, all have the lowest rank. Coordinators
-/// hear of such keys too seldom to agree on them.
-const RANK_UNIT: Threshold = Threshold::new(32, 1);
-
-/// A shard keeps a key's rank for one or two such periods after that key was last wanted. Each
-/// change in the order aborts the attempts in flight, so a stall or a lull must not cause one.
-const RANK_PERIOD: Duration = Duration::from_secs(10);
-/// A new leader needs this long to learn how hot its keys are.
-const LEARNING_TIME: Duration = Duration::from_secs(2);
+use crate::limits::contention_rate::{
+    LEARNING_TIME, MAX_IDLE_WINDOWS, RANK_PERIOD, RANK_UNIT, SMOOTHING_DIVISOR, UNGUARDED_WEIGHT,
+    WINDOW, WINDOWS_A_SECOND,
+};
 
 /// One key's requests in the current window and in those before.
 #[derive(Default)]
@@ -30,9 +16,24 @@ pub struct ContentionRate {
     /// Of the requests that count towards the rank, a second. It is complete as each window ends.
     smoothed_rate: u16,
     rank: LockRank,
+    /// It rises with each write that has no guard, and falls with each that has one.
+    unguarded: u8,
 }
 
 impl ContentionRate {
+    /// Counts a transaction across shards that is to replace the key's string.
+    pub fn count_overwrite(&mut self, is_guarded: bool) {
+        self.unguarded = match is_guarded {
+            true => self.unguarded.saturating_sub(1),
+            false => self.unguarded.saturating_add(UNGUARDED_WEIGHT),
+        };
+    }
+
+    /// Whether so many overwrite it without a guard that the others are not in a race for it.
+    pub fn is_overwritten_freely(&self) -> bool {
+        self.unguarded >= 4 * UNGUARDED_WEIGHT
+    }
+
     /// Counts one request. Returns its number in this window, and the rate a second.
     ///
     /// One that `holds_alone` across rounds of consensus makes the key hot, but does not raise its rank.

@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::step::{OpRef, Reason, StepError};
 
-use super::requests::Access;
-use crate::eval::basic::bounds_of;
+use crate::{eval::bounds::bounds_of, locks::access::Access};
 
 const MIN: i128 = i64::MIN as i128;
 const MAX: i128 = i64::MAX as i128;

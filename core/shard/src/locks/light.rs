@@ -5,18 +5,17 @@
 //! free takes one load that stays in the processor's cache. A key's locks are either all light or all in
 //! the table, and whoever must wait [inflates](super::LockTable::inflate) them first.
 
-use tallyport_model::{Instant, Threshold, Timestamp, protocol::Attempt};
+use tallyport_model::{Instant, Timestamp, prefetch, protocol::Attempt};
 
 use super::{
     LockHolder, LockId, LockRequest, Mode,
     escrow::{Pending, Verdict},
 };
-use crate::ids::KeyId;
+use crate::{
+    ids::KeyId,
+    limits::locks_light::{BUCKETS, MAX_CHAIN},
+};
 
-/// A power of two.
-const BUCKETS: Threshold = Threshold::new(2048, 4);
-/// The most holds in one chain.
-const MAX_CHAIN: Threshold = Threshold::new(12, 3);
 const END: u32 = u32::MAX;
 const UNUSED: Bucket = Bucket { first: END, inflated: 0 };
 
@@ -59,6 +58,11 @@ impl LightHolds {
             self.buckets = all_buckets();
         }
         &mut self.buckets[self.place(key)]
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, key: KeyId) {
+        prefetch(&self.buckets[self.place(key)]);
     }
 
     /// If so, the key has no lock of either kind. If not, it may still have none.

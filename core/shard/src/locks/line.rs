@@ -14,27 +14,15 @@ use std::{
 };
 
 use tallyport_model::{
-    Address, Instant, Threshold, coverage,
+    Address, Instant, coverage,
     cpu_cost::CpuCost,
     room::{GRANT_TTL, Room},
 };
 
-/// Exclusive holders go one at a time, so this many waiters keep a lock as busy as it can be.
-const BUSY_WAITERS: usize = 2;
-/// A coordinator that has asked is trusted for this long to send only what it has been given room for.
-/// One that waits repeats its demand sooner than this.
-const MEMBER_TTL: Duration = Duration::from_secs(2);
-/// A line is overloaded if it holds this many requests, and would take this long to serve them.
-const OVERLOADED_LENGTH: Threshold = Threshold::new(48, 2);
-const OVERLOADED_WAIT: Duration = Duration::from_millis(800);
-/// A longer time between two grants is a stall, and says nothing about the lock's pace.
-const MAX_SERVICE_TIME: Duration = Duration::from_millis(100);
-/// An overloaded line keeps a demand for this long, or for so long for each of its coordinators if
-/// that is more. The second bounds the messages that an overload costs the leader.
-const OVERLOADED_PATIENCE: Duration = Duration::from_millis(30);
-const PATIENCE_PER_MEMBER: Duration = Duration::from_micros(250);
-/// An overload ends with a period of this length in which hardly any demand was left unmet.
-const PERIOD: Duration = Duration::from_millis(250);
+use crate::limits::locks_line::{
+    BUSY_WAITERS, MAX_SERVICE_TIME, MEMBER_TTL, OVERLOADED_LENGTH, OVERLOADED_PATIENCE,
+    OVERLOADED_WAIT, PATIENCE_PER_MEMBER, PERIOD,
+};
 
 /// How many wait in the lock itself.
 #[derive(Debug, Clone, Copy, Default)]

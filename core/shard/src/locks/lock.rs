@@ -4,13 +4,13 @@
 //! a range.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     ops::Bound::{Excluded, Unbounded},
     time::Duration,
 };
 
 use tallyport_model::{
-    Instant, Slot, Threshold, Timestamp,
+    Instant, Slot, Timestamp,
     consistency::Consistency,
     cpu_cost::CpuCost,
     protocol::{Attempt, RequestId},
@@ -23,11 +23,9 @@ use super::{
     escrow::{Pool, Verdict},
     members::Claim,
     small_set::SmallSet,
-    verify::Users,
 };
-use crate::Tuning;
+use crate::{Tuning, limits::locks_lock::CROWD};
 
-const CROWD: Threshold = Threshold::new(16, 3);
 const LAST_ATTEMPT: Attempt = Attempt { start_ts: Timestamp(u64::MAX), incarnation: u64::MAX };
 const LAST_OWNER: Owner = Owner { priority: LAST_ATTEMPT, attempt: LAST_ATTEMPT };
 
@@ -78,6 +76,8 @@ pub struct Lock {
     pool: Pool,
     /// The same for those that share a collection.
     pub(super) claims: Claim,
+    /// How many of those have each anchor.
+    pub(super) anchors: BTreeMap<Slot, u32>,
     delegation: Option<Delegation>,
     /// The holders that will write, by the timestamp that each will commit above.
     writers: SmallSet<(Timestamp, Attempt)>,
@@ -229,6 +229,9 @@ impl Lock {
         assert!(is_member || self.delegation.is_none(), "only members hold a delegated counter");
         self.held[request.mode as usize] += 1;
         self.claims += request.claim;
+        if request.claim.writes() {
+            *self.anchors.entry(holder.anchor).or_default() += 1;
+        }
         self.inherited += u32::from(holder.is_inherited);
         if let Some(escrow) = request.shared_escrow() {
             self.pool.add(escrow);
@@ -245,6 +248,13 @@ impl Lock {
         assert!(was_held, "{holder:?} released a lock that it did not hold");
         self.held[request.mode as usize] -= 1;
         self.claims -= request.claim;
+        if request.claim.writes()
+            && let Entry::Occupied(count) =
+                self.anchors.entry(holder.anchor).and_modify(|it| *it -= 1)
+            && *count.get() == 0
+        {
+            count.remove();
+        }
         self.inherited -= u32::from(holder.is_inherited);
         if !self.is_held_in(Mode::Delegated) {
             self.delegation = None;
@@ -550,8 +560,8 @@ impl Lock {
         }
         verify!(self.holders.iter().eq(expected.holders.iter()), "its holders are not its intents");
         verify!(
-            (self.held, self.inherited, self.claims)
-                == (expected.held, expected.inherited, expected.claims),
+            (self.held, self.inherited, self.claims, &self.anchors)
+                == (expected.held, expected.inherited, expected.claims, &expected.anchors),
             "it miscounts its holders"
         );
         verify!(self.pool == expected.pool, "its pool is not the sum of its pending adds");
@@ -572,4 +582,12 @@ impl Lock {
         verify!(first_reader.is_none_or(is_blocked), "a reader waits for no writer");
         Ok(())
     }
+}
+
+/// Those who should hold one lock, and those who should be waiting for it.
+#[derive(Default)]
+pub(super) struct Users<'a> {
+    pub holders: Vec<(&'a LockHolder, &'a LockRequest)>,
+    /// Each with whether it sleeps on this lock.
+    pub waiters: Vec<(LockWaiter, &'a LockRequest, bool)>,
 }

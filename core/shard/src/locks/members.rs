@@ -10,24 +10,22 @@ use std::ops::{AddAssign, SubAssign};
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Blob, Threshold,
+    Blob, Slot,
     collections::{CollectionKind, Footprint},
     coverage,
     step::{Op, Reason, ScriptOp},
 };
 
-use super::{LockId, LockRequest, LockTable, MAX_FIELD_LOCKS, Mode};
-use crate::{eval::ordered, ids::KeyId, mvcc::key::Key};
-
-/// Any commit or read may have to merge a collection's tail. That holds what was open at one moment, so the
-/// [weight](Claim::weight) of the open writes has this bound.
-const MAX_WEIGHT: Threshold = Threshold::new(2048, 12);
-/// A write weighs one more for each time that it has this many bytes, its key's name included.
-const BYTES_PER_WEIGHT: usize = 512;
-/// A longer element or member is written under a lock on the whole key, and so is any of a key with a longer name.
-/// The longest tail can then be merged in one log entry.
-const MAX_ELEMENT_BYTES: usize = 2 << 10;
-const MAX_KEY_BYTES: usize = 512;
+use super::{LockId, LockRequest, LockTable, Mode};
+use crate::{
+    eval::ordered,
+    ids::KeyId,
+    limits::{
+        members::{BYTES_PER_WEIGHT, MAX_ELEMENT_BYTES, MAX_KEY_BYTES, MAX_WEIGHT},
+        requests::MAX_FIELD_LOCKS,
+    },
+    mvcc::key::Key,
+};
 
 /// What some transactions that share a collection may do to it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -35,6 +33,12 @@ pub struct Claim {
     /// About how many rows of the tail they may add.
     weight: u16,
     removals: u16,
+}
+
+impl Claim {
+    pub(super) fn writes(self) -> bool {
+        self.weight > 0
+    }
 }
 
 impl AddAssign for Claim {
@@ -140,6 +144,13 @@ impl Members {
 }
 
 impl LockTable {
+    /// Whether all who share a collection to write it have this anchor.
+    pub fn is_shared_only_under(&self, key: KeyId, anchor: Slot) -> bool {
+        let inflated = self.get(&LockId::whole(key)).into_iter().flat_map(|it| it.anchors.keys());
+        let light = self.light.on(key).filter(|hold| hold.request.claim.writes());
+        inflated.chain(light.map(|hold| &hold.holder.anchor)).all(|&it| it == anchor)
+    }
+
     /// What the holders of a key may do to it.
     fn claims_on(&self, key: KeyId) -> Claim {
         let mut claims = self.get(&LockId::whole(key)).map_or(Claim::default(), |it| it.claims);

@@ -1,83 +1,9 @@
 //! Which locks some steps need. It is the same for flat steps and for owned ones.
 
-use tallyport_model::{
-    Blob, Threshold,
-    step::{Op, OpRef, Step, StepRef},
-};
+use tallyport_model::Blob;
 
-use super::{LockId, LockRequest, Mode, escrow::Escrow};
-use crate::ids::KeyId;
-
-/// A request that names more fields of one hash than this locks the whole hash.
-pub const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 4);
-
-/// What the locks must know of a step. The methods are those of [`StepRef`].
-pub trait Access<'a>: Copy {
-    fn field(self) -> Option<&'a [u8]>;
-    fn writes(self) -> bool;
-    fn removes(self) -> bool;
-    fn commutes(self) -> bool;
-    fn position(self) -> u32;
-    fn answered(self) -> bool;
-    /// Its operation, if that only adds to an integer, bounds it or returns it.
-    fn on_counter(self) -> Option<OpRef<'a>>;
-}
-
-impl<'a> Access<'a> for &'a Step {
-    fn field(self) -> Option<&'a [u8]> {
-        self.op.field().map(|name| &**name)
-    }
-    fn writes(self) -> bool {
-        self.op.writes()
-    }
-    fn removes(self) -> bool {
-        matches!(self.op, Op::Delete { .. })
-    }
-    fn commutes(self) -> bool {
-        Step::commutes(self)
-    }
-    fn position(self) -> u32 {
-        self.position
-    }
-    fn answered(self) -> bool {
-        self.answered
-    }
-    fn on_counter(self) -> Option<OpRef<'a>> {
-        OpRef::inline(&self.op).filter(|_| self.is_counter_operation())
-    }
-}
-
-/// A flat step, with its operation.
-impl<'a> Access<'a> for (StepRef<'a>, OpRef<'a>) {
-    #[inline(always)]
-    fn field(self) -> Option<&'a [u8]> {
-        self.0.field()
-    }
-    #[inline(always)]
-    fn writes(self) -> bool {
-        self.0.writes()
-    }
-    #[inline(always)]
-    fn removes(self) -> bool {
-        matches!(self.1, OpRef::Delete { .. })
-    }
-    #[inline(always)]
-    fn commutes(self) -> bool {
-        self.0.commutes()
-    }
-    #[inline(always)]
-    fn position(self) -> u32 {
-        self.0.position()
-    }
-    #[inline(always)]
-    fn answered(self) -> bool {
-        self.0.answered()
-    }
-    #[inline(always)]
-    fn on_counter(self) -> Option<OpRef<'a>> {
-        self.0.is_counter_operation().then_some(self.1)
-    }
-}
+use super::{LockId, LockRequest, Mode, access::Access, escrow::Escrow};
+use crate::{ids::KeyId, limits::requests::MAX_FIELD_LOCKS};
 
 /// Adds the least that must be locked for the steps to stay true, in the order of `keys`, with the
 /// receipt last. Each step comes with its key's place there. A hash whose fields are written is locked
@@ -148,6 +74,7 @@ impl LockRequest {
         let writes = self.mode.writes() || step.writes();
         let commutes = self.mode.is_on_counter() && step.commutes();
         self.mode = if commutes { Mode::on_counter(writes) } else { Mode::unshared(writes) };
+        self.is_guarded |= step.is_condition();
         if self.escrow.as_mut().and_then(|escrow| escrow.include(step)).is_none() {
             self.escrow = None;
         }

@@ -8,14 +8,7 @@ use tallyport_model::{HashMap, Instant, consistency::Consistency, verify};
 use super::{
     HolderStatus, Lock, LockHolder, LockId, LockRequest, LockTable, LockWaiter, Mode, Owner,
 };
-
-/// Those who should hold one lock, and those who should be waiting for it.
-#[derive(Default)]
-pub(super) struct Users<'a> {
-    pub holders: Vec<(&'a LockHolder, &'a LockRequest)>,
-    /// Each with whether it sleeps on this lock.
-    pub waiters: Vec<(LockWaiter, &'a LockRequest, bool)>,
-}
+use crate::locks::lock::Users;
 
 impl LockTable {
     /// Checks the table against every request that is held, and every request that is queued with

@@ -12,10 +12,9 @@ use tallyport_model::{
 };
 
 use super::{
-    Intent, LogScan, MAX_FINDINGS, Written, abridge, as_clause, bare_finding, decode_page,
-    may_revive, show,
+    Intent, LogScan, Written, abridge, as_clause, bare_finding, decode_page, may_revive, show,
 };
-use crate::{row_keys::Space, txn::records::Record};
+use crate::{limits::loss_scan::MAX_FINDINGS, row_keys::Space, txn::records::Record};
 
 impl LogScan {
     /// An intent that this shard still holds will follow whatever its anchor says afterwards.
@@ -116,8 +115,9 @@ impl LogScan {
         if is_broken {
             let state = if applied { PartState::Applied } else { PartState::Aborted };
             let mut finding = intent.describe(attempt, vec![intent.anchor], state);
-            // An intent that lent its keys does not say what was written to them, but its rows do.
-            if applied && intent.steps.iter().any(|step| step.loan().is_some()) {
+            // A commit that came in a handover may be older than the log, but the rows show what it wrote.
+            if applied && intent.late.is_none() && !finding.loans.is_empty() {
+                finding.loans.clear();
                 let own = rows().filter(|row| row.space == Space::Data && !row.is_anchored);
                 finding.writes = abridge(own.map(Written::describe));
             }
@@ -256,6 +256,7 @@ impl LogScan {
                     fate,
                     id,
                     writes,
+                    late: record.late_writes(),
                     ..finding
                 });
             }

@@ -11,7 +11,7 @@ use tallyport_model::{
 use super::LogScan;
 use crate::{
     row_keys::{self, RecordRow},
-    split::ledger_rows,
+    split::rows::ledger_rows,
 };
 
 impl LogScan {

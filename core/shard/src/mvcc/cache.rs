@@ -11,6 +11,7 @@ mod keys;
 mod new_receipts;
 pub mod prefetch;
 mod reservations;
+pub mod tally;
 mod warm_up;
 
 use std::{collections::VecDeque, ops, time::Duration};
@@ -27,10 +28,7 @@ use tallyport_model::{
     step::Timed,
 };
 
-pub use self::{
-    eviction::{LOAD_STEPS, SWEEP_STEPS},
-    new_receipts::{ReceiptPlace, UnusedId, write_receipt},
-};
+pub use self::new_receipts::{ReceiptPlace, UnusedId, write_receipt};
 use self::{
     heads::Heads,
     index::{Index, NameHash},
@@ -38,15 +36,17 @@ use self::{
     new_receipts::NewReceipts,
     reservations::Reservations,
 };
+pub use crate::limits::eviction::LOAD_STEPS;
 use crate::{
     Effect, Engine, Tuning,
     cost::Cost,
     ids::{BatchId, CacheLoad, KeyId, LoadFor, LoadId},
+    limits::{fields::LARGE_BYTES, mvcc_cache::MAX_REPEATED_NAME_BYTES},
     locks::LockId,
     mvcc::{
         census::{Census, ReadPoint},
         expiry_index::ExpiryIndex,
-        fields::{Discarded, LARGE_BYTES},
+        fields::Discarded,
         header::{self, KeyMeta, Value},
         key::{Key, Part, versions::Undoing},
         overlay::Overlay,
@@ -55,9 +55,6 @@ use crate::{
     outbox::Outbox,
     row_keys::{self, FieldKey, KeyRow, Space},
 };
-
-/// Each field's row repeats the key's name. A hash whose rows would repeat more than this is large.
-const MAX_REPEATED_NAME_BYTES: usize = 8 << 20;
 
 /// Something that waits for a load.
 #[derive(Debug, Clone, Copy)]
@@ -130,7 +127,7 @@ pub struct Cache {
     pub key_count: u64,
     created: VecDeque<(BatchId, KeyId)>,
     /// While a split is under way, how the count has changed in the half that is to go.
-    pub tally: Option<crate::split::Tally>,
+    pub tally: Option<crate::mvcc::cache::tally::Tally>,
     pub expiry_index: ExpiryIndex,
     /// While a pin is being made: nothing written from this moment and batch on is forgotten.
     pub held_since: Option<(Instant, BatchId)>,

@@ -13,12 +13,13 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     HashMap, Timestamp,
     codec::{self, Malformed},
+    coverage,
     step::UnixMillis,
 };
 
 use crate::{
     ids::KeyId,
-    mvcc::{header::Value, key::Key},
+    mvcc::{header::Value, key::Key, staircase::Staircase},
     outbox::Outbox,
     row_keys,
 };
@@ -42,6 +43,8 @@ impl ReadPoint {
 pub struct Expiry {
     pub time: UnixMillis,
     pub at: Timestamp,
+    /// The lowest timestamp of any snapshot that has it. That is `at`, until one [takes it in](Census::take_in).
+    pub seen_from: Timestamp,
     /// The version that it deleted.
     pub version: Timestamp,
 }
@@ -71,14 +74,17 @@ pub struct Census {
     entries: VecDeque<Entry>,
     /// Each of those keys' last expiry, if that has an entry.
     expiries: HashMap<KeyId, Expiry>,
+    /// By time, the highest timestamp at which a key that was near that time has been seen. It does not name the
+    /// keys, since a count sees them all.
+    sightings: Staircase<UnixMillis, Timestamp>,
+    /// By timestamp, the latest time with which any key has expired.
+    expired: Staircase<Timestamp, UnixMillis>,
     /// The highest timestamp of any entry, forgotten or not.
     highest: Timestamp,
     /// The highest of one that is forgotten, and of one of those that created its key.
     forgotten: Timestamp,
     forgotten_creation: Timestamp,
-    /// No key with a later time than this has expired.
-    expired_through: Option<UnixMillis>,
-    /// The same, apart from those in `expiries`.
+    /// No key with a later time than this has expired, apart from those in `expiries`.
     forgotten_through: Option<UnixMillis>,
     /// The last [`ExpiredThrough`] that was logged.
     logged_through: Option<UnixMillis>,
@@ -89,11 +95,13 @@ pub struct Census {
 impl Census {
     /// A census that knows only how late earlier commits and expiries can have been.
     pub fn after(highest: Timestamp, expired_through: Option<UnixMillis>) -> Census {
+        let mut expired = Staircase::default();
+        expired_through.into_iter().for_each(|time| expired.note(Timestamp(0), time));
         Census {
             highest,
             forgotten: highest,
             forgotten_creation: highest,
-            expired_through,
+            expired,
             forgotten_through: expired_through,
             ..Census::default()
         }
@@ -103,7 +111,7 @@ impl Census {
     pub fn recover(&mut self, row: &[u8]) -> Result<(), Malformed> {
         let ExpiredThrough(time) = codec::decode(row)?;
         self.logged_through = Some(time);
-        self.expired_through = self.expired_through.max(Some(time));
+        self.expired.note(Timestamp(0), time);
         self.forgotten_through = self.forgotten_through.max(Some(time));
         Ok(())
     }
@@ -133,9 +141,40 @@ impl Census {
             self.logged_through = Some(expiry.time);
             outbox.put(row_keys::EXPIRED_THROUGH, &ExpiredThrough(expiry.time));
         }
-        self.expired_through = self.expired_through.max(Some(expiry.time));
+        self.expired.note(expiry.at, expiry.time);
         let earlier = self.expiries.insert(id, expiry);
         self.forgotten_through = self.forgotten_through.max(earlier.map(|it| it.time));
+    }
+
+    /// A request at this timestamp has seen keys, of which none has an earlier time than `soonest`.
+    #[inline]
+    pub fn note_seen(&mut self, soonest: Option<UnixMillis>, at: Timestamp) {
+        soonest.into_iter().for_each(|time| self.sightings.note(time, at));
+    }
+
+    /// Moves back to a snapshot's timestamp the later expiries that it includes, of these keys or else of all.
+    /// It refuses if any of those keys may have been seen since, for the snapshot would miss what came before that.
+    /// It also refuses a snapshot that lacks an expiry which an earlier one has taken in.
+    pub fn take_in(&mut self, point: ReadPoint, keys: Option<Vec<KeyId>>) -> bool {
+        let mut keys = keys.unwrap_or_else(|| self.expiries.keys().copied().collect());
+        let was_moved_below = |it: Expiry| it.seen_from <= point.at && point.at < it.at;
+        let is_missed = |key| self.expiry(key).is_some_and(was_moved_below);
+        if keys.iter().any(|&key| self.timestamp_for(key, point) == point.at && is_missed(key)) {
+            return false;
+        }
+        keys.retain(|&key| self.timestamp_for(key, point) > point.at);
+        let latest = keys.iter().map(|key| self.expiries[key].time).max();
+        // mutant: expiry_follows_sightings
+        if latest.and_then(|time| self.sightings.highest(time)) > Some(point.at) {
+            coverage::reached("a snapshot cannot take in the expiry of a key that was seen since");
+            return false;
+        }
+        latest.into_iter().for_each(|time| self.expired.note(point.at, time));
+        for key in keys {
+            // mutant: moved_expiry_stays_moved
+            self.expiries.entry(key).and_modify(|it| it.seen_from = it.seen_from.min(point.at));
+        }
+        true
     }
 
     /// Keys have left the shard at this timestamp, which is above every entry's, by no commit.
@@ -178,7 +217,7 @@ impl Census {
     /// A bound on the times with which this key has expired, or with `None` any key.
     #[inline]
     pub fn expired_through(&self, key: Option<KeyId>) -> Option<UnixMillis> {
-        let Some(key) = key else { return self.expired_through };
+        let Some(key) = key else { return self.any_expired_by(ReadPoint::NEWEST.at) };
         self.forgotten_through.max(self.expiry(key).map(|it| it.time))
     }
 
@@ -186,8 +225,13 @@ impl Census {
     /// and a read that took it in would miss the commits between the two.
     pub fn expired_by(&self, key: KeyId, at: Timestamp) -> Option<UnixMillis> {
         // mutant: later_expiry_tears_nothing
-        let seen = self.expiry(key).filter(|expiry| expiry.at <= at);
+        let seen = self.expiry(key).filter(|expiry| expiry.seen_from <= at);
         self.forgotten_through.max(seen.map(|expiry| expiry.time))
+    }
+
+    /// The same for all keys.
+    pub fn any_expired_by(&self, at: Timestamp) -> Option<UnixMillis> {
+        self.expired.highest(at)
     }
 
     /// The key's last expiry, if it is remembered.
@@ -220,7 +264,8 @@ impl Census {
     /// Whether a snapshot shows the expiry of a key whose time is later than `point` says, or a key that
     /// has changed since although its time was no later.
     pub fn is_torn_at(&self, point: ReadPoint) -> bool {
-        let is_early = |it: &Expiry| it.at <= point.at && Some(it.time) > point.expired_through;
+        let is_early =
+            |it: &Expiry| it.seen_from <= point.at && Some(it.time) > point.expired_through;
         let has_overdue =
             |unseen: Unseen| unseen.soonest.is_some() && unseen.soonest <= point.expired_through;
         self.expiries.values().any(is_early) || self.unseen(point).is_none_or(has_overdue)

@@ -9,7 +9,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
-    Blob, Clock, Instant, Threshold,
+    Blob, Clock, Instant,
     codec::Malformed,
     rows::{Query, Range, Row},
     step::UnixMillis,
@@ -18,14 +18,10 @@ use tallyport_model::{
 use crate::{
     Effect,
     ids::{BatchId, LoadFor, LoadId},
+    limits::expiry_index::{MAX_ADDED, PAGE, POLL_INTERVAL},
     outbox::Outbox,
     row_keys,
 };
-
-/// How many keys one page of the index may expire.
-const PAGE: Threshold = Threshold::new(256, 2);
-/// How often a shard that has expiring keys looks at the wall clock.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How far beyond the present a pass looks when a key is due, in milliseconds.
 const LEAST_LOOK_AHEAD: UnixMillis = 250;
@@ -33,9 +29,6 @@ const LEAST_LOOK_AHEAD: UnixMillis = 250;
 const LOOK_AHEAD_GROWTH: UnixMillis = 4;
 /// A pass that would look further than this reads to the end.
 const MOST_LOOK_AHEAD: UnixMillis = 4000;
-
-/// How many batches' rows are told apart. Those of earlier ones count as the oldest of these's.
-const MAX_ADDED: usize = 1024;
 
 /// Stands for the earliest time until the index has been read. No key expires so early.
 const UNREAD: UnixMillis = 0;

@@ -16,30 +16,29 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, Threshold,
+    Blob,
     codec::Malformed,
     rows,
     step::{self, MAX_SORTED_FIELDS, Pairs},
 };
 
-use self::base::Base;
-pub use self::packed::{Name, Packed};
-use crate::{cost::MAX_OUTPUT_BYTES, ids::BatchId, row_keys::FieldKey};
+pub use self::{
+    base::Base,
+    packed::{Name, Packed},
+};
+use crate::{
+    ids::BatchId,
+    limits::{
+        cost::MAX_OUTPUT_BYTES,
+        fields::{
+            FIELD_OVERHEAD, FOLDED_DIVISOR, FREED_AT_ONCE, LARGE_BYTES, LEAST_FOLDED,
+            MAX_PACKED_FIELDS, WORTH_SHEDDING,
+        },
+    },
+    row_keys::FieldKey,
+};
 
-/// Beyond either of these, searching and rewriting a buffer costs more than a tree does.
-pub const MAX_PACKED_FIELDS: Threshold = Threshold::new(128, 2);
-pub const MAX_PACKED_BYTES: usize = packed::MAX_BYTES;
-/// Roughly what a field of a tree costs besides its bytes, half-empty nodes included.
-pub const FIELD_OVERHEAD: usize = 144;
-/// A hash with more bytes than this is large, however few its fields.
-pub const LARGE_BYTES: Threshold = Threshold::new(256 << 10, 100);
-/// A tree with no more fields than this, and no more bytes than that, is not worth thinning.
-const WORTH_SHEDDING: Threshold = Threshold::new(1024, 3);
-/// A tree's changes go into its base once there are more than so many, and than this fraction of those there.
-const LEAST_FOLDED: Threshold = Threshold::new(64, 2);
-const FOLDED_DIVISOR: usize = 8;
-/// To free so many fields takes a few milliseconds.
-const FREED_AT_ONCE: Threshold = Threshold::new(1 << 16, 50);
+pub const MAX_PACKED_BYTES: usize = crate::limits::packed::MAX_BYTES;
 
 /// A field that exists: its place, its name and its value.
 pub type Entry<'a> = (u64, &'a [u8], &'a [u8]);
@@ -61,6 +60,8 @@ pub struct Tree {
     /// The fields that were deleted, or looked for in vain, each with the batch that says so. Clients
     /// can make any number, so they are kept where no scan passes over them.
     absent: BTreeMap<FieldKey, BatchId>,
+    /// The keys that have been in either since the base was made. Most of a base's have not.
+    entered: PlaceFilter,
     /// Whether a field that is in neither is known not to exist.
     complete: bool,
     /// Until then, the ranges within which that is so, each from its start to before its end. No
@@ -77,6 +78,20 @@ pub struct Tree {
     /// All the fields as they were last returned, until one changes. Readers of a very large hash
     /// tend to wait for it together, and would otherwise each go through it in the same turn.
     packed: OnceCell<Pairs>,
+}
+
+/// A Bloom filter of keys, with one bit for each.
+#[derive(Default)]
+struct PlaceFilter([u64; 4]);
+
+impl PlaceFilter {
+    fn insert(&mut self, key: &FieldKey) {
+        self.0[(key.place / 64 % 4) as usize] |= 1 << (key.place % 64);
+    }
+
+    fn may_have(&self, key: &FieldKey) -> bool {
+        self.0[(key.place / 64 % 4) as usize] >> (key.place % 64) & 1 == 1
+    }
 }
 
 struct Field {
@@ -279,6 +294,11 @@ impl Fields {
         written_in: BatchId,
     ) -> Option<Blob> {
         let key = FieldKey::new(name.place, name.bytes.into());
+        if let (Fields::Tree(tree), Some(value)) = (&mut *self, value)
+            && let was @ Some(_) = tree.overwrite_in_base(&key, value, written_in)
+        {
+            return was;
+        }
         let was = self.known_row(&key).expect("a field is loaded before it is written");
         if was.is_some() || value.is_some() {
             self.set_in_tree(&key, value.map(Blob::new).as_ref(), written_in);
@@ -444,6 +464,10 @@ impl Fields {
 }
 
 impl Tree {
+    pub fn base(&self) -> &Base {
+        &self.base
+    }
+
     fn entries(&self) -> usize {
         self.fields.len() + self.absent.len() + self.ranges.len()
     }
@@ -463,12 +487,27 @@ impl Tree {
 
     #[inline(never)]
     fn get(&self, key: &FieldKey) -> Option<&[u8]> {
+        if !self.entered.may_have(key) {
+            return self.base.get(key);
+        }
         self.fields.get(key).map(|field| &*field.value).or_else(|| self.get_from_base(key))
     }
 
     /// For a key that is not among the tree's own fields.
     fn get_from_base(&self, key: &FieldKey) -> Option<&[u8]> {
         self.base.get(key).filter(|_| !self.absent.contains_key(key))
+    }
+
+    /// Counters, times and IDs mostly keep their length, and then need no entry. Returns the old value.
+    fn overwrite_in_base(&mut self, key: &FieldKey, value: &[u8], batch: BatchId) -> Option<Blob> {
+        let has_entry = || self.fields.contains_key(key) || self.absent.contains_key(key);
+        if self.keeps_deletions || self.entered.may_have(key) && has_entry() {
+            return None;
+        }
+        let was = self.base.overwrite(key, value)?;
+        // mutant: overwrite_is_unstored
+        self.forgot_in = self.forgot_in.max(batch);
+        Some(was)
     }
 
     /// What the tree does to its base from this key on, in order.
@@ -503,7 +542,7 @@ impl Tree {
         let deleted = self.forget_absent();
         // mutant: fold_is_unstored
         self.forgot_in = written.fold(self.forgot_in.max(deleted), BatchId::max);
-        (self.bytes, self.packed) = (0, OnceCell::new());
+        (self.bytes, self.packed, self.entered) = Default::default();
     }
 
     #[inline(never)]
@@ -540,6 +579,8 @@ impl Tree {
     fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: BatchId) {
         let name_bytes = key.name.len();
         self.packed.take();
+        // mutant: entry_hides_base
+        self.entered.insert(&key);
         let was_absent = self.absent.remove(&key).is_some();
         let old = if let Some(value) = value {
             self.bytes += name_bytes + value.len();
@@ -634,7 +675,12 @@ mod tests {
                 let key = doomed.get(nth).filter(|_| is_shrinking).cloned();
                 let key = key.unwrap_or_else(|| FieldKey::of(random.i64(0..7000).into()));
                 let value = (!is_shrinking && random.u8(..8) > 0).then(|| random.i64(..).into());
-                fields.set(&key, value.as_ref(), BatchId(batch));
+                if random.bool() && fields.knows_row(&key) {
+                    let was = fields.replace(Name::of(&key.name), value.as_deref(), BatchId(batch));
+                    assert_eq!(was.as_ref(), model.get(&key));
+                } else {
+                    fields.set(&key, value.as_ref(), BatchId(batch));
+                }
                 model.remove(&key);
                 model.extend(value.map(|value| (key, value)));
             }
@@ -672,6 +718,19 @@ mod tests {
             based += usize::from(matches!(&fields, Fields::Tree(it) if it.base.len() > 4200));
         }
         assert!(based > 10, "{based}");
+    }
+
+    #[test]
+    fn a_field_that_is_overwritten_in_place_is_kept_until_the_engine_has_it() {
+        let (mut fields, key) = (Fields::none(), |name: i64| FieldKey::of(name.into()));
+        (0..2000).for_each(|name| fields.set(&key(name), Some(&"old".into()), BatchId(1)));
+        let (before, name) = (fields.heap_bytes(), Name::of(b"7"));
+        assert_eq!(fields.replace(name, Some(b"new"), BatchId(2)), Some("old".into()));
+        assert_eq!(fields.heap_bytes(), before);
+        fields.shed(BatchId(1), usize::MAX);
+        assert_eq!(fields.get_named(name), Some(&b"new"[..]));
+        fields.shed(BatchId(2), usize::MAX);
+        assert!(!fields.knows(b"7"));
     }
 
     #[test]

@@ -4,17 +4,15 @@ use std::{borrow::Cow, num::NonZeroI64};
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, Clock, Threshold, Timestamp,
+    Blob, Clock, Timestamp,
     codec::{self, Malformed},
     collections::CollectionKind,
     rows::Change,
     step::Reason,
 };
 
-use crate::{outbox::Outbox, row_keys::Space};
+use crate::{limits::header::MAX_INLINE_BYTES, outbox::Outbox, row_keys::Space};
 
-/// A longer string has a row of its own, so that heads are cheap to load whatever their keys hold.
-const MAX_INLINE_BYTES: Threshold = Threshold::new(4 << 10, 50);
 /// The most that a head holds besides its string: a version, a size and metadata.
 pub const MAX_HEAD_BYTES: usize = 44;
 

@@ -3,10 +3,11 @@
 pub mod edits;
 pub mod versions;
 
-use tallyport_model::{Blob, Slot, Threshold, Timestamp, integer, key_scan::Cursor, rows::Change};
+use tallyport_model::{Blob, Slot, Timestamp, integer, key_scan::Cursor, rows::Change};
 
 use crate::{
     ids::BatchId,
+    limits::mvcc_key::{MAX_PAGE_ROWS, MIN_PAGE_ROWS},
     locks::ContentionRate,
     mvcc::{
         fields::{Fields, Name},
@@ -16,10 +17,6 @@ use crate::{
     outbox::Outbox,
     row_keys::{self, FieldKey, RowName, Space},
 };
-
-/// The fewest and the most rows that one page of a collection asks for.
-const MIN_PAGE_ROWS: usize = 2;
-const MAX_PAGE_ROWS: Threshold = Threshold::new(4096, 3);
 
 /// A part of a key that may have to be loaded.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]

@@ -6,7 +6,7 @@
 mod changed;
 
 use tallyport_model::{
-    Blob, Threshold,
+    Blob,
     collections::{
         CollectionKind,
         tail::{self, Turn},
@@ -19,8 +19,12 @@ use tallyport_model::{
 
 use self::changed::ChangedFields;
 use crate::{
+    limits::{
+        fields::MAX_PACKED_FIELDS,
+        overlay::{EMPTIED_BYTES, LONG_KEY_BYTES, MAX_REMOVED_AT_ONCE, NAME_BYTES_PER_EFFORT},
+    },
     mvcc::{
-        fields::{self, Entry, MAX_PACKED_FIELDS, Name},
+        fields::{self, Entry, Name},
         header::{Growth, KeyMeta, MAX_HEAD_BYTES, Value},
         key::Key,
         undo_log::Undo,
@@ -28,15 +32,6 @@ use crate::{
     row_keys::{self, FieldKey},
 };
 
-/// A change that deletes a range slows the engine's reads a little, so it must spare the log this much,
-/// and is never made for an ordinary key.
-const EMPTIED_BYTES: Threshold = Threshold::new(64 << 10, 40);
-const LONG_KEY_BYTES: Threshold = Threshold::new(256, 1);
-
-/// A hash with more fields than this is deleted without a removal for each.
-const MAX_REMOVED_AT_ONCE: u64 = 1024;
-/// To copy or compare so many bytes of names takes about as long as to pass over a field.
-pub const NAME_BYTES_PER_EFFORT: u64 = 256;
 pub const UNLOADED_STRING: &str = "a string is loaded before it is read";
 
 /// A string that steps are editing in place.

@@ -11,11 +11,9 @@ use tallyport_model::{Blob, Timestamp};
 
 use crate::{
     ids::KeyId,
+    limits::undo_log::MAX_DOUBTFUL_ENTRIES,
     mvcc::header::{Growth, KeyMeta},
 };
-
-/// A snapshot that is older than something forgotten follows a chain for no more than this.
-const MAX_DOUBTFUL_ENTRIES: usize = 256;
 
 /// What a walk finds.
 pub struct UndoRecord<'a> {

@@ -1,10 +1,7 @@
 //! The leader of a group that is being filled by a split. It logs what the parent sends, and keeps
 //! nothing in memory that a successor would need.
 
-use std::{
-    collections::{BTreeMap, VecDeque, btree_map::Entry},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,25 +11,22 @@ use tallyport_model::{
     coverage,
     protocol::ToShard,
     records::Outgoing,
-    rows::{Change, Changes, MAX_ENTRY_BYTES, Query, Row, names::Prefix},
+    rows::{Change, Changes, Query, Row, names::Prefix},
     split::{Chunk, Handover, Message, Progress, Session},
 };
 
-use super::{Ownership, copy::WINDOW, send, sifting::Sifting};
+use super::{Ownership, send, sifting::Sifting};
 use crate::{
     ids::BatchId,
+    limits::{
+        split_child::{MAX_BATCH_BYTES, MAX_UNSTORED_BATCHES, REPORT_INTERVAL},
+        split_copy::WINDOW,
+    },
     outbox::{Letter, Outbox},
     row_keys,
     txn::records::TxnRecords,
 };
 
-/// How often it reports to a parent that says nothing. A parent's new leader finds it in no other way.
-const REPORT_INTERVAL: Duration = Duration::from_millis(150);
-/// This leaves room in an entry for the handover.
-const MAX_BATCH_BYTES: usize = MAX_ENTRY_BYTES / 4;
-
-/// A sifting reads no further while the engine lacks so many batches.
-const MAX_UNSTORED_BATCHES: usize = 64;
 /// The count of chunks of a copy that has been sifted. No chunk or handover can go on from that.
 const SIFTED: u64 = u64::MAX / 2;
 

@@ -11,7 +11,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Instant, Slot, Threshold,
+    Address, Instant, Slot,
     codec::Malformed,
     coverage,
     rows::{Change, Changes, Row},
@@ -19,7 +19,6 @@ use tallyport_model::{
 };
 
 use super::{
-    SplitLoad,
     count::Count,
     rows::{self, Walk},
     send,
@@ -27,25 +26,14 @@ use super::{
 use crate::{
     Effect,
     context::Context,
-    ids::{BatchId, LoadFor, LoadId},
+    ids::{BatchId, LoadFor, LoadId, SplitLoad},
+    limits::split_copy::{
+        CHUNK_BYTES, IDLE_INTERVAL, MAX_LAG, MAX_LAG_AT_CUT, PAGE_ROWS, POLL_INTERVAL, TIMEOUT,
+        WINDOW,
+    },
     mvcc::cache::Cache,
     outbox::Outbox,
 };
-
-const PAGE_ROWS: Threshold = Threshold::new(1024, 12);
-/// A chunk ends with the change that brings it to this size.
-const CHUNK_BYTES: Threshold = Threshold::new(128 << 10, 500);
-/// How many chunks may await the child's acknowledgement.
-pub const WINDOW: usize = 16;
-/// The cut's log entry holds what the child lacks, and its keys wait while that is sent.
-const MAX_LAG_AT_CUT: usize = 1 << 20;
-/// A session that has fallen this far behind its shard's writes is given up.
-const MAX_LAG: usize = 64 << 20;
-/// An empty chunk is sent this often, since only a fresh acknowledgement can lead to a cut.
-const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-const POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// A session is given up if the child acknowledges nothing for this long.
-const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Transfer {
     session: Session,

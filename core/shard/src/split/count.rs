@@ -4,36 +4,23 @@
 //! Each batch logs it, so a view of the engine says how much of the tally its own heads include.
 
 use tallyport_model::{
-    Blob, Slot, Threshold,
+    Blob, Slot,
     codec::{self, Malformed},
     rows::{Query, Row},
 };
 
-use super::{SplitLoad, rows::Walk};
+use super::rows::Walk;
 use crate::{
     Effect,
     context::Context,
-    ids::{BatchId, LoadFor, LoadId},
-    mvcc::cache::Cache,
+    ids::{BatchId, LoadFor, LoadId, SplitLoad},
+    limits::split_count::PAGE_ROWS,
+    mvcc::cache::{Cache, tally::Tally},
     row_keys,
 };
 
-const PAGE_ROWS: Threshold = Threshold::new(4096, 7);
 /// Pins number their views from one.
 const FIRST_VIEW: u64 = 1 << 63;
-
-/// By how much the number of keys from one slot on has changed.
-#[derive(Debug, Clone, Copy)]
-pub struct Tally {
-    from: Slot,
-    change: i64,
-}
-
-impl Tally {
-    pub fn note(&mut self, slot: Slot, change: i64) {
-        self.change += change * i64::from(slot >= self.from);
-    }
-}
 
 pub struct Count {
     session: u64,

@@ -18,23 +18,16 @@ use tallyport_model::{
     stored::StoredCommit,
 };
 
-use super::{Owed, rows, send};
+use super::{
+    Owed,
+    rows::{self, ledger_rows},
+    send,
+};
 use crate::{
     Leader,
     outbox::Outbox,
     row_keys::{self, RecordRow},
 };
-
-/// The names and values that a handover puts among its child's transaction records.
-pub(crate) fn ledger_rows(handover: &Handover) -> impl Iterator<Item = (&[u8], &[u8])> {
-    let changes = handover.chunks.iter().flat_map(|it| Changes::decode(&it.changes).flatten());
-    changes.filter_map(|change| match change {
-        Change::Put { row, value } | Change::Create { row, value } => {
-            row.starts_with(row_keys::TXN_RECORDS).then_some((row, value))
-        }
-        Change::Delete { .. } | Change::DeleteAll { .. } => None,
-    })
-}
 
 impl Leader {
     /// Logs a handover, so that any later leader can send it too.

@@ -4,11 +4,7 @@ use std::ops::Range;
 
 use tallyport_model::{Slot, records::ToShardRef};
 
-const SAMPLES: usize = 256;
-/// A prime, so that requests which come in a fixed pattern are all sampled.
-const ONE_IN: usize = 13;
-/// A split must leave each half at least one request in so many.
-const LEAST_SHARE: usize = 8;
+use crate::limits::load_sample::{LEAST_SHARE, ONE_IN, SAMPLES};
 
 #[derive(Default)]
 pub struct LoadSample {

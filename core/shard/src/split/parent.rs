@@ -1,9 +1,9 @@
 //! The parent's side of a split: beginning the copy, choosing the moment, and the cut.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, HashSet, Instant, Slot, SlotRange, Threshold,
+    Address, Clock, Endpoint, GroupId, HashSet, Instant, Slot, SlotRange,
     codec::Malformed,
     coverage,
     event::Event,
@@ -12,7 +12,7 @@ use tallyport_model::{
 };
 
 use super::{
-    Ownership, SplitLoad, SplitOrder,
+    Ownership, SplitOrder,
     copy::Transfer,
     rows::{self, Walk},
     send,
@@ -20,20 +20,12 @@ use super::{
 use crate::{
     Effect, Leader,
     context::context,
-    ids::{LoadFor, LoadId},
+    ids::{LoadFor, LoadId, SplitLoad},
+    limits::parent::{FIRST_CLOSING, FRESHNESS, MAX_CARRIED_BYTES, MAX_DOUBLINGS, SWEEP_ROWS},
     outbox::Outbox,
     row_keys,
     txn::context::txn_context,
 };
-
-/// A cut needs the child's acknowledgement of a chunk that was sent this recently.
-const FRESHNESS: Duration = Duration::from_secs(1);
-/// How long the first try refuses intents on both halves. Each further try is twice as long, up to a limit.
-const FIRST_CLOSING: Duration = Duration::from_millis(20);
-const MAX_DOUBLINGS: u32 = 6;
-/// A cut waits while the open intents that it would carry are larger than this.
-const MAX_CARRIED_BYTES: usize = 4 << 20;
-const SWEEP_ROWS: Threshold = Threshold::new(1024, 6);
 
 impl Leader {
     /// Tells the other parts of a new leader of the splits that its predecessors have logged.

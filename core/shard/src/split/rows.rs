@@ -5,9 +5,10 @@ use std::ops::Range;
 use tallyport_model::{
     Blob, Slot,
     rows::{
-        self, Change, Query, Row,
+        self, Change, Changes, Query, Row,
         names::{Prefix, UNTIMED_RECEIPTS},
     },
+    split::Handover,
 };
 
 use crate::{
@@ -149,4 +150,15 @@ pub fn delete_slots(slots: &Range<Slot>, outbox: &mut Outbox) {
 /// Whether [`delete_slots`] made this change. Any key's own rows have longer names.
 pub fn deletes_slots(change: Change) -> bool {
     matches!(change, Change::DeleteAll { prefix } if prefix.len() <= UNTIMED_RECEIPTS.len() + 2)
+}
+
+/// The names and values that a handover puts among its child's transaction records.
+pub(crate) fn ledger_rows(handover: &Handover) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let changes = handover.chunks.iter().flat_map(|it| Changes::decode(&it.changes).flatten());
+    changes.filter_map(|change| match change {
+        Change::Put { row, value } | Change::Create { row, value } => {
+            row.starts_with(row_keys::TXN_RECORDS).then_some((row, value))
+        }
+        Change::Delete { .. } | Change::DeleteAll { .. } => None,
+    })
 }

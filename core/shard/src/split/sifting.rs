@@ -4,7 +4,7 @@
 //! different moments. One pass over the rows deletes those keys, counts the rest, and indexes their lifetimes.
 
 use tallyport_model::{
-    Blob, Threshold,
+    Blob,
     codec::Malformed,
     collections::Audit,
     coverage,
@@ -14,12 +14,11 @@ use tallyport_model::{
 use super::rows::Walk;
 use crate::{
     ids::BatchId,
+    limits::sifting::PAGE_ROWS,
     mvcc::header::{self, KeyMeta, Value},
     outbox::Outbox,
     row_keys::{self, KeyRow, Space},
 };
-
-const PAGE_ROWS: Threshold = Threshold::new(1024, 12);
 
 pub struct Sifting {
     /// The engine has all of the copy once it has this batch.

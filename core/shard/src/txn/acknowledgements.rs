@@ -6,6 +6,8 @@
 //!
 //! A voter that has stopped is sent only a window of entries, which bounds all that is held here.
 
+mod leading;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
@@ -18,13 +20,10 @@ use tallyport_model::{
 };
 
 use crate::{
-    Leader,
     ids::BatchId,
+    limits::acknowledgements::REVIEW_INTERVAL,
     outbox::{Letter, Outbox},
 };
-
-/// How often the kept commits are checked against the voters' logs.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The answer that a `Resolve` is owed.
 #[derive(Clone, Copy)]
@@ -165,23 +164,6 @@ impl Acknowledgement {
     fn send(&self, out: &mut Outgoing) {
         let to = Recipient::Slot { slot: self.anchor, routine: self.prepared_in.is_some() };
         out.push(to, &Resolved { attempt: self.attempt, participant: self.participant });
-    }
-}
-
-impl Leader {
-    /// Takes how many batches each voter has on its disk, and how many it may have been sent. Call it in
-    /// every turn.
-    #[inline]
-    pub fn note_voters(&mut self, reach: impl Iterator<Item = (u64, u64)>, now: Instant) {
-        if !self.acknowledgements.needs_voters(now, &self.outbox) {
-            return;
-        }
-        let batch = |count| BatchId(self.outbox.inherited().0 + count);
-        self.acknowledgements.voters.clear();
-        self.acknowledgements.voters.extend(reach.map(|(has, sent)| (batch(has), batch(sent))));
-        // The answer must arrive before the anchor, which allows all of the grace, asks again.
-        let patience = self.tuning.resend + self.tuning.grace / 2;
-        self.acknowledgements.answer(now, patience, &mut self.outbox);
     }
 }
 

@@ -17,7 +17,7 @@ use tallyport_model::{
 use super::{
     context::txn_context,
     intents::NewIntent,
-    job::{is_indivisible, table::Contender},
+    job::{is_indivisible, may_follow_unseen_commit, table::Contender},
 };
 use crate::{
     Engine, Leader,
@@ -56,7 +56,7 @@ impl Leader {
             receipt.into_iter().for_each(|key| self.cache.let_go(key));
             return Some(());
         }
-        self.report_contention(from, (txn_meta, true), receipt, draft, now);
+        self.report_contention(from, (txn_meta, true, true), receipt, draft, now);
         let (far_id, tied) = (prepare.far_id, prepare.tied.map(|it| it.to_set()));
         let new = NewIntent { coordinator: from, txn_meta, participant, far_id, tied };
         self.intents.log_draft(new, (steps, receipt), draft, clock, txn_context!(self));
@@ -108,7 +108,8 @@ impl Leader {
             return Some(());
         }
         let reply = self.make_reply(decide, draft.outputs.view(), clock).ok()?;
-        self.report_contention(from, (txn_meta, false), None, draft, clock.now());
+        let is_spread = !decide.participants.is_empty();
+        self.report_contention(from, (txn_meta, false, is_spread), None, draft, clock.now());
         self.commit(from, decide, (draft.writes(steps, None), receipt), reply, clock);
         Some(())
     }
@@ -172,7 +173,9 @@ impl Leader {
         };
         match edited {
             Ok(()) => {}
-            Err(Exit::NotPlain) => self.evaluate_on_overlays(steps, holds, draft, engine)?,
+            Err(Exit::NotPlain) => {
+                self.evaluate_on_overlays(steps, (txn_meta.anchor, holds), draft, engine)?
+            }
             Err(Exit::MustWait) => return None,
         }
         if draft.outputs.as_bytes().len() > self.tuning.large {
@@ -206,7 +209,7 @@ impl Leader {
     fn evaluate_on_overlays(
         &mut self,
         steps: StepsRef,
-        holds: bool,
+        (anchor, holds): (Slot, bool),
         draft: &mut Draft,
         engine: &mut Engine,
     ) -> Option<()> {
@@ -220,7 +223,10 @@ impl Leader {
         let turn = |key: (_, &_)| intents.turn(key, holds.then_some(Timestamp(0)), locks);
         draft.evaluate(steps, *range, &turn, cache, engine)?;
         draft.choose_locks(steps, |key, removes| is_indivisible(key, removes, cache, locks));
-        draft.narrow_locks(cache, locks)
+        draft.narrow_locks(cache, locks)?;
+        let place = (anchor, Timestamp(u64::MAX));
+        let is_in_doubt = |request| may_follow_unseen_commit(request, place, cache, locks);
+        (!draft.requests.iter().any(is_in_doubt)).then_some(())
     }
 
     /// The latest that the wall time can have been when a request came that is only now received.
@@ -250,13 +256,14 @@ impl Leader {
     fn report_contention(
         &mut self,
         from: Address,
-        (txn_meta, holds): (TxnMeta, bool),
+        (txn_meta, holds, is_spread): (TxnMeta, bool, bool),
         receipt: Option<KeyId>,
         draft: &Draft,
         arrived: Instant,
     ) {
         let is_retry = txn_meta.first_start_ts != txn_meta.attempt.start_ts;
-        let contender = Contender { from, arrived, is_retry, holds, is_anchor: !holds, receipt };
+        let contender =
+            Contender { from, arrived, is_retry, holds, is_anchor: !holds, is_spread, receipt };
         self.jobs.report_hot_keys(contender, &draft.requests, false, txn_context!(self));
     }
 

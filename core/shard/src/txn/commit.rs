@@ -19,7 +19,8 @@ use super::{
 use crate::{
     Leader,
     context::context,
-    history::{Origin, Writes},
+    eval::plan::writes::Writes,
+    history::Origin,
     ids::BatchId,
     limits::entry_size,
     mvcc::cache::{ReceiptPlace, Stamp},
@@ -133,10 +134,7 @@ impl Leader {
         if reply.overwrites.is_empty() {
             return Ok(reply);
         }
-        let Some(replaced) = self.delegated_sums.replaced_by(&reply.overwrites) else {
-            coverage::reached("an anchor does not know what a delegated string holds");
-            return Err(Refusal::Wounded);
-        };
+        let replaced = self.delegated_sums.replaced_by(&reply.overwrites)?;
         self.add_late_writes(reply, Some(Box::new(replaced)))
     }
 

@@ -44,6 +44,8 @@ pub struct DelegatedSums {
     begun: VecDeque<(Instant, DelegationId)>,
     /// A delegation that is in neither table and began below this may have had commits.
     known_from: Timestamp,
+    /// It rises with each member that commits.
+    pub commits: u64,
 }
 
 impl DelegatedSums {
@@ -55,6 +57,7 @@ impl DelegatedSums {
             strings: HashMap::default(),
             begun: VecDeque::new(),
             known_from: highest_commit,
+            commits: 0,
         }
     }
 
@@ -71,6 +74,7 @@ impl DelegatedSums {
     /// Takes the amounts of an attempt that has committed.
     pub fn add(&mut self, amounts: Vec<(DelegationId, i64)>, now: Instant) {
         for (delegation, amount) in amounts {
+            self.commits += 1;
             let sum = self.sums.entry(delegation).or_insert_with(|| {
                 self.begun.push_back((now, delegation));
                 0

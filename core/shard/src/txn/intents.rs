@@ -7,10 +7,7 @@ mod loose;
 mod pushes;
 mod row;
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeSet, VecDeque};
 
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, HashMap, Instant, NodeId, Slot, Timestamp,
@@ -30,19 +27,13 @@ use crate::{
     Tuning,
     eval::plan::{Draft, FlatSteps, Plan},
     ids::{BatchId, KeyId},
+    limits::intents::{MAX_SPARE, STALLED_AFTER},
     locks::{HolderStatus, LockHolder, LockId, LockRequest, LockTable, Mode, Owner},
     mvcc::{cache::Cache, header::Value, key::Key},
     outbox::Outbox,
     row_keys,
     wait::Wait,
 };
-
-/// A request for a backup's page does not wait for an intent that has been open for this long. It is
-/// less than the time after which a coordinator sends that request again.
-const STALLED_AFTER: Duration = Duration::from_millis(400);
-
-/// So many ended intents leave their buffers to later ones.
-const MAX_SPARE: usize = 256;
 
 #[derive(Default)]
 pub struct Intents {
@@ -77,12 +68,14 @@ pub struct Intent {
     pub arrived: Instant,
     /// A wall time that had come when it was logged, or zero if it was inherited.
     pub(super) logged_at: UnixMillis,
+    /// No key that it has seen has an earlier time, apart from those that outlive it.
+    pub(super) soonest: Option<UnixMillis>,
     /// The batch that its `Prepared` waits for, or none if it was inherited.
     pub logged_in: BatchId,
     /// The latest commit that took the last field from a hash while this held another of its fields.
     emptied: Option<Timestamp>,
     /// Whether it has the row of a commit that a recovery has found.
-    has_found_commit: bool,
+    pub(super) has_found_commit: bool,
     /// When its coordinator is presumed dead.
     suspect_at: Instant,
     /// When it was first and last pushed.
@@ -394,11 +387,12 @@ impl Intents {
         &mut self,
         new: NewIntent,
         (plan, requests): (Plan, Vec<LockRequest>),
-        arrived: Instant,
+        (arrived, soonest): (Instant, Option<UnixMillis>),
         clock: &Clock,
         ctx: &mut TxnContext,
     ) {
         let mut intent = self.begin(new, clock.now(), ctx.outbox.open_batch(), ctx.tuning);
+        intent.soonest = soonest;
         // mutant: guard_intent/2
         (intent.plan, intent.requests) = (Some(Box::new(plan)), requests);
         ctx.locks.grant(&intent.holder, &intent.requests, clock.now());
@@ -476,6 +470,7 @@ impl Intents {
         let far_id = far_id.as_deref();
         let new = NewIntent { coordinator, txn_meta, participant, far_id, tied };
         let mut intent = self.begin(new, clock.now(), BatchId::NONE, ctx.tuning);
+        intent.soonest = Some(UnixMillis::MIN);
         (intent.requests, intent.plan) = (plan.lock_requests(|_, _| false), Some(Box::new(plan)));
         ctx.locks.grant(&intent.holder, &intent.requests, clock.now());
         self.open.insert(attempt, intent);
@@ -499,8 +494,13 @@ impl Intents {
         // mutant: skip_not_inherited
         let commits_above = is_inherited.then_some(Timestamp(0));
         let owner = Owner { priority: txn_meta.priority(), attempt: txn_meta.attempt };
-        intent.holder =
-            LockHolder { owner, status: HolderStatus::Running, is_inherited, commits_above };
+        intent.holder = LockHolder {
+            owner,
+            anchor: txn_meta.anchor,
+            status: HolderStatus::Running,
+            is_inherited,
+            commits_above,
+        };
         // An inherited intent has already stood through an election.
         intent.suspect_at =
             if is_inherited { arrived + tuning.coordinator_timeout / 4 } else { arrived };
@@ -526,11 +526,18 @@ impl Intent {
             patience: Patience::Untried,
             is_awaited: false,
             requests: Vec::new(),
-            holder: LockHolder { owner, status, is_inherited: false, commits_above: None },
+            holder: LockHolder {
+                owner,
+                anchor: Slot(0),
+                status,
+                is_inherited: false,
+                commits_above: None,
+            },
             coordinator: Address { node: NodeId(0), endpoint: Endpoint::Agent },
             far_id: FarId::default(),
             arrived: Instant(0),
             logged_at: 0,
+            soonest: None,
             logged_in: BatchId::NONE,
             emptied: None,
             has_found_commit: false,
@@ -558,6 +565,7 @@ impl Intent {
                 lookup: None,
                 commit: None,
                 wait: None,
+                soonest: None,
                 anchor: _,
                 participant: _,
                 flat: _,

@@ -10,6 +10,7 @@
 //! | [`begin`] | making a job from a message |
 //! | [`advance`] | all that it must pass before it runs, in order |
 //! | [`locking`], [`table`], [`wound_wait`] | its locks, its place among the parked, and waking it |
+//! | [`precedence`] | waiting for news of the intents with which it shares a collection |
 //! | [`outcome`] | what it logs and answers, when it runs or is refused |
 //! | [`scripts`], [`script_time`] | working out the plan of a job that has scripts |
 //! | [`expire`] | the jobs that delete overdue keys |
@@ -19,27 +20,28 @@ mod begin;
 mod expire;
 mod locking;
 mod outcome;
+mod precedence;
+mod script_state;
 mod script_time;
 mod scripts;
 pub mod table;
 mod wound_wait;
 
 use tallyport_model::{
-    Address, Blob, Clock, Endpoint, Instant, NodeId, Slot,
+    Address, Blob, Clock, Endpoint, Instant, NodeId, Slot, Timestamp,
     activity::{Action, Scope},
-    protocol::{Attempt, Decide, TxnMeta},
+    protocol::{Attempt, Decide, Refusal, TxnMeta},
     request::Receipt,
-    step::UnixMillis,
+    step::{Reason, StepError, UnixMillis},
 };
 
-pub(super) use self::locking::is_indivisible;
+pub(super) use self::locking::{is_indivisible, may_follow_unseen_commit};
 use super::{intents::TiedKeys, records::TxnRecords};
 use crate::{
     Tuning,
-    backup::pin::MAX_HOLD_BACK,
     eval::plan::{Evaluation, Plan},
     keyspace::clocks::Arrival,
-    limits::full_disk::Finder,
+    limits::{backup_pin::MAX_HOLD_BACK, full_disk::Finder},
     locks::{LockRequest, LockWaiter, Owner},
     mvcc::cache::Cache,
     wait::Wait,
@@ -69,11 +71,13 @@ pub struct Job {
     priority: Attempt,
     task: Task,
     plan: Plan,
-    scripts: Option<Box<scripts::Scripts>>,
+    scripts: Option<Box<crate::txn::job::script_state::Scripts>>,
     /// The locks that it needs, once its keys are loaded.
     requests: Vec<LockRequest>,
     arrived: Instant,
     arrival: Arrival,
+    /// The clock when it first waited for its [precedents](precedence).
+    position: Option<Timestamp>,
     /// What will wake it, unless that is a lock.
     wait: Option<Wait>,
     /// Whether it is in the queues of all of its locks.
@@ -132,11 +136,12 @@ impl Job {
             attempt,
             priority,
             task,
-            scripts: scripts::Scripts::of(&plan),
+            scripts: crate::txn::job::script_state::Scripts::of(&plan),
             plan,
             requests: Vec::new(),
             arrived: clock.now(),
             arrival,
+            position: None,
             wait: None,
             is_queued: false,
             sleeps_on: None,
@@ -214,3 +219,14 @@ impl Job {
         }
     }
 }
+
+/// Why a job must wait, in terms of the places of its lock requests.
+pub(super) struct Conflict {
+    /// The first that cannot be granted.
+    pub first: usize,
+    /// Those that depend on how pending adds end.
+    pub uncertain: Vec<usize>,
+}
+
+pub(super) const NOT_HERE: Refusal =
+    Refusal::Failed(StepError { reason: Reason::Outdated, position: 0 });

@@ -3,7 +3,9 @@
 //! Each has a row of its own, so that its record's page can be collected. Only a recovery reads them. One
 //! goes when its participant says `Resolved`. That may be lost, so the `Resolve` is repeated now and then.
 
-use std::{collections::BTreeMap, time::Duration};
+mod leading;
+
+use std::collections::BTreeMap;
 
 use tallyport_model::{
     Instant, Slot,
@@ -15,16 +17,11 @@ use tallyport_model::{
 };
 
 use crate::{
-    Leader, Tuning,
+    Tuning,
+    limits::kept_commits::{OVERHEAD, REMINDER_INTERVAL},
     outbox::{Letter, Outbox},
     row_keys,
 };
-
-/// Every new leader loads these rows. A commit that would take them over this size is not kept.
-const MAX_BYTES: usize = 4 << 20;
-/// What one takes in memory, besides its commit's encoding.
-const OVERHEAD: usize = 96;
-const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct KeptCommits {
@@ -95,24 +92,5 @@ impl KeptCommits {
         }
         self.next_reminded = commits.next().map(|(&next, _)| next);
         self.next_reminder = now + self.next_reminded.map_or(REMINDER_INTERVAL, |_| tuning.resend);
-    }
-}
-
-impl Leader {
-    /// Moves a participant's commit from its record to a row. If the batch has no room, the record's
-    /// next `Resolve` brings the request again.
-    pub(crate) fn keep_commit(&mut self, attempt: Attempt, participant: Slot, now: Instant) {
-        let owed = self.txn_records.record(attempt).map(|(record, _)| record);
-        let owed = owed.filter(|it| it.unresolved.contains(&participant) && !self.batch_is_full());
-        let Some(commit) = owed.and_then(|record| record.commit_for(participant)) else { return };
-        let kept = &mut self.kept_commits;
-        if kept.bytes + size(&commit) <= MAX_BYTES
-            && !kept.commits.contains_key(&(attempt, participant))
-        {
-            self.outbox
-                .put(&row_keys::kept_commit(attempt, participant), &StoredCommit::from(&commit));
-            kept.insert(attempt, participant, commit, now);
-        }
-        self.txn_records.acknowledge(attempt, participant, &mut self.outbox);
     }
 }

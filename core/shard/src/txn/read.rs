@@ -209,11 +209,28 @@ impl Leader {
         if bytes > room {
             return reader.ask_for_room(bytes, txn_context!(self));
         }
+        if point.expired_through.is_some() {
+            let keys = (!spans_shard).then(|| reader.plan.keys().collect());
+            // Without outputs, its coordinator starts again.
+            outputs = outputs.filter(|_| self.cache.census.take_in(point, keys));
+        }
+        // Nothing that it has seen is above this, so it might as well have been made then.
+        let seen_at = reader.came_at.max(newest.min(point.at));
         // mutant: ack_reported
         let required_ack = reader.request.required_ack();
         let Reader { request: ReadRequest { from, request_id, at, .. }, plan, round, .. } = reader;
         let outputs = outputs.map(RequestOutputs::into_reply);
-        let lifetimes = lifetimes::seen_by(&plan, point, swept, &self.cache, clock);
+        let mut lifetimes = lifetimes::seen_by(&plan, point, swept, &self.cache, clock);
+        if point.expired_through.is_none()
+            && lifetimes::is_likely_torn(swept, lifetimes, &self.cache)
+        {
+            // It will be read again, and so must not be a sighting that spoils other counts.
+            coverage::reached("a count among expiries is taken to be torn");
+            lifetimes.soonest = lifetimes.soonest.min(lifetimes.expired);
+        } else {
+            // mutant: read_is_a_sighting
+            self.cache.census.note_seen(lifetimes.soonest, seen_at);
+        }
         // mutant: read_below_unlogged/5
         let outputs = outputs.map(Into::into);
         let reading = ReadResult { at, newest, outputs, lifetimes, required_ack };
@@ -238,8 +255,13 @@ impl Leader {
         position: Timestamp,
         clock: &mut Clock,
     ) {
-        if let Some(reader) = self.readers.unblock(request_id, position) {
-            self.serve(reader, clock);
+        match self.readers.unblock(request_id, position) {
+            Some(reader) if reader.is_for_job => {
+                reader.plan.finish(&mut self.cache);
+                self.resume_after_precedents(request_id.to_attempt(), clock);
+            }
+            Some(reader) => self.serve(reader, clock),
+            None => {}
         }
     }
 

@@ -25,16 +25,10 @@ use crate::{
     },
     ids::{BatchId, KeyId, RoundId},
     keyspace::clocks,
-    mvcc::{
-        fields::{Fields, MAX_PACKED_FIELDS},
-        header::Value,
-        key::Part,
-    },
+    limits::{fields::MAX_PACKED_FIELDS, read_batch::SPARE_BYTES},
+    mvcc::{fields::Fields, header::Value, key::Part},
     row_keys,
 };
-
-/// What the buffer for single reads keeps of its room.
-const SPARE_BYTES: usize = 16 << 10;
 
 /// When a batch or a single read takes place, and what it has found so far.
 struct Reading {

@@ -1,4 +1,6 @@
 //! The [reads](super::read) that are parked, and the intents that each waits for.
+//!
+//! A job that must hear of those intents too has a reader with no steps stand in for it.
 
 use std::collections::VecDeque;
 
@@ -6,7 +8,7 @@ use tallyport_model::{
     Address, Clock, HashMap, Instant, Timestamp,
     collections::Footprint,
     coverage,
-    protocol::{Confirmation, LeaderAck, ReadPass, Refusal, RequestId, ToCoordinator},
+    protocol::{Attempt, Confirmation, LeaderAck, ReadPass, Refusal, RequestId, ToCoordinator},
     step::{Op, Output, UnixMillis},
 };
 
@@ -64,6 +66,8 @@ impl ReadRequest {
 
 pub struct Reader {
     pub(super) request: ReadRequest,
+    /// The timestamp with which it came. A read of this shard alone may be given a later one.
+    pub(super) came_at: Timestamp,
     pub(super) plan: Plan,
     /// The round that confirms this leader, if one is needed.
     pub(super) round: RoundId,
@@ -78,6 +82,8 @@ pub struct Reader {
     /// The locks that it met, and how many of them still hold it up.
     locks: Vec<LockId>,
     blocked_by: usize,
+    /// Whether it only stands in for the job that has its ID.
+    pub(super) is_for_job: bool,
 }
 
 impl Reader {
@@ -89,6 +95,7 @@ impl Reader {
     ) -> Reader {
         let (round, wait, position, locks) = (RoundId::NONE, None, None, Vec::new());
         Reader {
+            came_at: request.at,
             request,
             plan,
             round,
@@ -98,6 +105,7 @@ impl Reader {
             position,
             locks,
             blocked_by: 0,
+            is_for_job: false,
         }
     }
 
@@ -167,6 +175,38 @@ impl Readers {
             intents.values().flat_map(|it| it.data_keys()).for_each(|&key| ctx.locks.inflate(key));
         }
         let blocking = locks_blocking(&reader.plan, position, intents, ctx);
+        self.queue(reader, position, blocking, clock.now(), ctx)
+    }
+
+    /// Parks a stand-in for a job, until these locks have no writer that could commit at or below `position`.
+    pub(super) fn park_for_job(
+        &mut self,
+        request: ReadRequest,
+        position: Timestamp,
+        blocking: Vec<LockId>,
+        now: Instant,
+        ctx: &mut TxnContext,
+    ) -> Result<(), Refusal> {
+        let plan = Plan::new(Vec::new(), None, ctx.cache);
+        let mut reader = Reader::new(request, plan, Arrival::By(UnixMillis::MAX), None);
+        reader.is_for_job = true;
+        let queued = self.queue(&mut reader, position, blocking, now, ctx);
+        match queued {
+            Ok(()) => self.park(reader),
+            Err(_) => reader.plan.finish(ctx.cache),
+        }
+        queued
+    }
+
+    #[inline]
+    fn queue(
+        &mut self,
+        reader: &mut Reader,
+        position: Timestamp,
+        blocking: Vec<LockId>,
+        now: Instant,
+        ctx: &mut TxnContext,
+    ) -> Result<(), Refusal> {
         if has_stuck_writer(&blocking, ctx.locks) {
             coverage::reached("a read meets a stuck intent");
             return Err(Refusal::Blocked);
@@ -176,7 +216,7 @@ impl Readers {
             ctx.locks.get_mut(id).expect("it is held").add_reader(position, request_id);
         }
         if !blocking.is_empty() {
-            self.lookups_due.push_back((clock.now() + ctx.tuning.lookup_delay, request_id));
+            self.lookups_due.push_back((now + ctx.tuning.lookup_delay, request_id));
         }
         reader.position = Some(position);
         reader.blocked_by = blocking.len();
@@ -198,8 +238,9 @@ impl Readers {
                 continue;
             };
             let position = reader.position.expect("a reader that is blocked has a position");
-            let contended =
-                reader.locks.iter().find_map(|id| jobs.contention(id, now, intents, ctx));
+            // Those who share a collection do not contend for it.
+            let mut locks = reader.locks.iter().filter(|_| !reader.is_for_job);
+            let contended = locks.find_map(|id| jobs.contention(id, now, intents, ctx));
             let message = ToCoordinator::Waiting { request_id, contended };
             ctx.outbox.send(Letter::Reply { to: reader.request.from, message });
 
@@ -243,8 +284,10 @@ impl Readers {
         callers
     }
 
-    /// Refuses the readers that have run out of time, or that wait for a stuck intent.
-    pub fn sweep(&mut self, now: Instant, ctx: &mut TxnContext) {
+    /// Refuses the readers that have run out of time, or that wait for a stuck intent. Returns the jobs for
+    /// which any of them stood in.
+    pub fn sweep(&mut self, now: Instant, ctx: &mut TxnContext) -> Vec<Attempt> {
+        let mut jobs = Vec::new();
         let is_hopeless =
             |reader: &Reader| reader.request.deadline <= now || reader.is_stuck(ctx.locks);
         let hopeless = self.parked.iter().filter(|(_, reader)| is_hopeless(reader));
@@ -256,8 +299,14 @@ impl Readers {
             for id in &reader.locks {
                 ctx.locks.remove_reader(id, reader.position.unwrap_or_default(), request_id);
             }
-            reader.refuse(refusal, ctx);
+            if reader.is_for_job {
+                jobs.push(request_id.to_attempt());
+                reader.plan.finish(ctx.cache);
+            } else {
+                reader.refuse(refusal, ctx);
+            }
         }
+        jobs
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, Clock, Instant, Threshold,
+    Blob, Clock, Instant,
     codec::{self, Malformed},
     control::{ControlResponse, Retention},
     coverage,
@@ -22,17 +22,12 @@ use crate::{
     context::Caller,
     eval::plan::Plan,
     ids::{BatchId, LoadFor, LoadId},
+    limits::receipt_gc::{MAX_SPEEDUP, PAGE},
     locks::LockTable,
     mvcc::cache::Cache,
     outbox::Outbox,
     row_keys,
 };
-
-/// How many receipts are looked at in one sweep, which is what paces their deletion.
-const PAGE: Threshold = Threshold::new(512, 5);
-/// The retention cutoff moves at most this many times as fast as the monotonic clock. Wall clocks that
-/// jump ahead together would otherwise retire IDs that have yet to be made, and for good.
-const MAX_SPEEDUP: u32 = 2;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Logged {

@@ -34,20 +34,14 @@ use self::page::{Kind, Page, Pages, Walk};
 use crate::{
     Tuning,
     ids::BatchId,
+    limits::records::{GC_DIVISOR, MAX_BACKOFF, MIN_GC_PAGES},
     outbox::Outbox,
     row_keys::{self, RecordRow},
 };
 
-/// A message for which nobody waits is sent again after at most this many resend intervals.
-pub(super) const MAX_BACKOFF: u32 = 4;
 /// In place of a coordinator's incarnation, in the attempt that deletes an expired key, and in the name of
 /// any other job that no coordinator has asked for.
 pub const EXPIRY_INCARNATION: u64 = 0;
-
-/// The pages that a new leader inherits all become collectable at once, and to collect them together would hold
-/// up its requests. So a sweep takes this many, and this fraction of those that are waiting.
-const MIN_GC_PAGES: usize = 16;
-const GC_DIVISOR: usize = 64;
 
 /// The one place that says how an attempt ended, or a [`Relay`]'s copy of that.
 #[derive(Debug, Serialize, Deserialize)]
@@ -139,6 +133,12 @@ pub struct TxnRecords {
 }
 
 impl TxnRecords {
+    /// Starts to fetch what a search for the attempt will read first.
+    #[inline(always)]
+    pub fn prefetch(&self, attempt: Attempt) {
+        self.pages.prefetch(attempt);
+    }
+
     pub fn recover_marks(&mut self, row: &[u8]) -> Result<(), Malformed> {
         // mutant: checkpoint_floor
         self.marks = codec::decode(row)?;

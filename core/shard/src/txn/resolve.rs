@@ -6,10 +6,12 @@
 use tallyport_model::{
     Address, Clock, Instant, Slot,
     activity::Action,
-    coverage,
+    codec, coverage,
     cpu_cost::CpuCost,
     protocol::{Attempt, Commit, Status, ToCoordinator},
     request::Receipt,
+    rows::Change,
+    stored::StoredCommit,
 };
 
 use super::{
@@ -22,12 +24,16 @@ use super::{
 use crate::{
     Engine, Leader,
     context::context,
-    eval::plan::Limits,
-    history::{Effects, Origin, Writes},
+    eval::plan::{
+        Limits,
+        writes::{Effects, Writes},
+    },
+    history::Origin,
     ids::{BatchId, KeyId},
     limits::repeated_names::{self, IfSpent},
     mvcc::cache::{BlockedRequest, ReceiptPlace, Stamp},
     outbox::{Letter, Outbox},
+    row_keys,
 };
 
 impl Leader {
@@ -174,11 +180,16 @@ impl Leader {
         let (attempt, keys) = (intent.holder.owner.attempt, writes.keys);
         clock.observe(commit.at);
         self.txn_records.note_commit(commit.at);
+        // mutant: intent_is_a_sighting
+        self.cache.census.note_seen(intent.soonest, commit.at);
         // mutant: partial_late_commit
         self.history.note_if_passed_over(attempt, clock, context!(self));
         // mutant: inherited_creation
         if intent.logged_in == BatchId::NONE {
             intent.lower_missing_versions(commit.at, &mut self.cache);
+        }
+        if commit.late.is_some() && !intent.has_found_commit {
+            show_late_writes(attempt, &commit, &mut self.outbox);
         }
         // mutant: recover_same_timestamp
         begin_resolution(&mut self.outbox);
@@ -337,6 +348,22 @@ impl Leader {
         let next = due.next;
         self.intents.ask_anchors(due, clock, txn_context!(self));
         next
+    }
+}
+
+/// Leaves a script's late writes in the log, and in no row. If the anchor's record is lost, a
+/// [scan](crate::LogScan) can still tell an operator what they were.
+#[cold]
+fn show_late_writes(attempt: Attempt, commit: &Commit, outbox: &mut Outbox) {
+    let steps = commit.late.as_ref().and_then(|late| late.steps());
+    // mutant: late_writes_are_logged
+    if steps.is_some_and(|steps| steps.iter().any(|step| step.writes())) {
+        let commit =
+            Commit { at: commit.at, receipt: None, relay: None, late: commit.late.clone() };
+        let (row, value) =
+            (&row_keys::found_commit(attempt), &codec::encode(&StoredCommit::from(&commit)));
+        outbox.log(Change::Create { row, value });
+        outbox.delete(row);
     }
 }
 

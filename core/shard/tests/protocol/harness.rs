@@ -209,6 +209,8 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
         let (now, mut tuning) = (Instant(0), Tuning::default());
         // Most stories start all of their requests at one instant, before a window could grow.
         tuning.coordinator.initial_window = 256;
+        // The long keys of shard `a` make it the anchor, wherever the ID is.
+        tuning.coordinator.receipt_weight = 256;
         // Clocks that are hours apart, and stay so, say nothing of an attempt's age.
         tuning.shard.max_attempt_age = Duration::from_nanos(u64::MAX);
         tune(&mut tuning);

@@ -15,6 +15,16 @@ fn one_that_only_adds_to_a_hot_key_anchors_on_it() {
 }
 
 #[test]
+fn a_trade_that_meets_nobody_is_decided_beside_its_id() {
+    for line in ["ID b7, ADD b 1, GET b, ADD c 1, GET c", "ID b7, SET a 1, SET c 1"] {
+        let mut harness = Harness::tuned(|it| it.coordinator.receipt_weight = 2000);
+        let trade = harness.prepare(line);
+        assert_eq!(['b', 'c'].map(|shard| harness.report(shard).open_intents), [0, 1]);
+        assert!(harness.decide(&trade).starts_with("ok"));
+    }
+}
+
+#[test]
 fn one_that_waits_for_a_cold_key_holds_no_hot_key_meanwhile() {
     let mut harness = Harness::new();
     heat_up(&mut harness);

@@ -1,5 +1,7 @@
 //! Transactions share a set, a sorted set or a list, and may be applied in any order.
 
+use std::time::Duration;
+
 use tallyport_model::{
     Blob,
     collections::{
@@ -138,6 +140,29 @@ fn only_steps_on_the_same_member_or_on_the_whole_collection_wait_for_each_other(
             second.iter().chain([&first]).for_each(|it| _ = harness.decide(it));
             harness.pass(100);
         }
+    }
+}
+
+#[test]
+fn a_write_follows_an_acknowledged_one_that_shares_its_collection_though_that_anchors_clock_is_ahead()
+ {
+    for ops in [
+        ["ann", "bob", "cy"].map(|it| zadd(1, it)),
+        ["ann", "bob", "cy"].map(sadd),
+        ["x", "y", "z"].map(append),
+    ] {
+        let [contents, first, second] = ops;
+        let mut harness = with([contents]);
+        let pending = prepare(&mut harness, first);
+        let clock = &mut harness.shard('a').clock;
+        clock.observe(clock.reading() + Duration::from_millis(300));
+        let resolve = decide(&mut harness, &pending);
+        let acknowledged = harness.last_commit();
+        // Nothing but the collection's shard can tell this coordinator of that clock.
+        harness.kill_coordinator();
+        run(&mut harness, steps("b1", [second]));
+        assert!(harness.last_commit() > acknowledged);
+        harness.deliver(&resolve);
     }
 }
 
@@ -286,15 +311,21 @@ fn all_who_waited_for_a_collection_to_be_created_then_share_it() {
 
 #[test]
 fn a_slow_append_does_not_hold_up_the_others_however_many_pass_it() {
-    let mut harness = with([append("first")]);
-    let slow = prepare(&mut harness, append("slow"));
-    for _ in 0..200 {
-        let many = send(&mut harness, steps("b1", vec![append("quick"); 60]));
-        assert!(harness.is_answered(many));
-        harness.pass(2);
+    // With this they have the slow one's anchor. Otherwise each first waits for one lookup.
+    let large = steps("a1", [Op::Set { field: None, value: Blob::new(&[0; 8 << 10]) }]);
+    for (rest, wait) in [(large, 0), (Vec::new(), 1)] {
+        let mut harness = with([append("first")]);
+        let slow = prepare(&mut harness, append("slow"));
+        for _ in 0..200 {
+            let appends = steps("b1", vec![append("quick"); 60]);
+            let many = send(&mut harness, [appends, rest.clone()].concat());
+            harness.pass(wait);
+            assert!(harness.is_answered(many));
+            harness.pass(2 - wait);
+        }
+        harness.decide(&slow);
+        assert_eq!(names(&mut harness, List::op(&ListStep::Slice(-2, -1))), "quick slow");
     }
-    harness.decide(&slow);
-    assert_eq!(names(&mut harness, List::op(&ListStep::Slice(-2, -1))), "quick slow");
 }
 
 #[test]

@@ -344,18 +344,61 @@ fn read_across_a_write_between_expiries(reads_of_e: usize) -> String {
 
 #[test]
 fn a_read_that_falls_between_two_expiries_sees_the_writes_before_both() {
-    for reads_of_e in [1, 62] {
+    for reads_of_e in [1, 62, 63, 500] {
         let expected = format!("1 nil{}", " nil".repeat(reads_of_e));
         assert_eq!(read_across_a_write_between_expiries(reads_of_e), expected);
     }
 }
 
-/// An expected failure: journal/bugs/clocks/expiry-seen-early.md says why.
+/// Starts a count just after `e` has expired. It waits for the twin `d`, whose leader's wall clock is a little slow.
+fn count_between_twins(harness: &mut Harness) -> Ticket {
+    let clock = &mut harness.shard('d').clock;
+    clock.set_wall(clock.now(), Timestamp(clock.own_wall().0 - 40_000_000));
+    harness.pass(12);
+    assert_eq!(harness.run("GET e"), "nil");
+    let ticket = start_count(harness);
+    harness.pass(10);
+    assert!(!harness.is_answered(ticket));
+    ticket
+}
+
 #[test]
-#[should_panic(expected = "the two reads have no serial order")]
-fn so_does_a_wide_read() {
-    let answer = read_across_a_write_between_expiries(63);
-    assert!(!answer.starts_with("nil nil"), "the two reads have no serial order");
+fn a_count_that_misses_an_expired_key_has_what_came_before_anybody_last_saw_it() {
+    for (lines, expected) in
+        [(&["SET d1 1"][..], 3), (&["IF d GE 1, SET d1 1"], 4), (&["SET d1 1", "GET d1, GET d"], 4)]
+    {
+        let mut harness = with_twins();
+        let count = count_between_twins(&mut harness);
+        lines.iter().for_each(|line| _ = harness.run(line));
+        assert_eq!(sum(&mut harness, count), expected, "{lines:?}");
+    }
+}
+
+#[test]
+fn a_pin_that_misses_an_expired_key_has_the_transaction_that_held_it() {
+    let mut harness = with_twins();
+    let pending = harness.prepare("ADD a 1, IF d GE 1");
+    harness.pass(20);
+    let pin = harness.send("PIN");
+    harness.pass(100);
+    assert_eq!([harness.decide(&pending), harness.wait(pin)], ["ok", "pinned"]);
+    assert_eq!(harness.run("PINNED GET a, GET d"), "11 nil");
+    harness.run("UNPIN");
+}
+
+#[test]
+fn no_snapshot_finds_a_key_that_an_earlier_one_has_missed() {
+    let mut harness = with_twins();
+    let (read, first) = hold_from('f', &mut harness, |harness| harness.send("GET f1, GET d"));
+    let count = count_between_twins(&mut harness);
+    assert_eq!(harness.run("SET f1 1"), "ok");
+    let (_, second) = hold_from('d', &mut harness, |harness| {
+        harness.deliver(&first);
+        read
+    });
+    assert_eq!(sum(&mut harness, count), 3, "it has neither `d` nor `f1`");
+    harness.deliver(&second);
+    assert_eq!(harness.wait(read), "1 nil");
 }
 
 #[test]

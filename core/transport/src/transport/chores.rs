@@ -7,7 +7,7 @@ use tallyport_model::{HashSet, Instant, coverage};
 use super::Transport;
 use crate::{
     api::{Action, LinkNews},
-    limits::CHORES_GAP,
+    limits::{CHORES_GAP, NEWS_LAG},
     link::Link,
     probation::Probation,
     routes::Search,
@@ -43,6 +43,10 @@ impl Transport {
         }
         self.links.retain(|link| !link.is_closed() || !link.is_unneeded(now));
         for (_, link) in self.links.iter_mut() {
+            if link.is_extra() {
+                // mutant: grid_retires_links_late
+                link.counted_on_until = now + NEWS_LAG;
+            }
             if link.announced_until.take_if(|until| *until <= now).is_some() {
                 self.routes = None;
             }

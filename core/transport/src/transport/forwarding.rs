@@ -111,7 +111,12 @@ impl Transport {
     #[inline]
     fn next_link(&mut self, label: &Label, trail: &Trail, now: Instant) -> Option<usize> {
         let mut direct = self.links.place(label.to);
-        let mut is_usable = direct.is_some_and(|it| self.links.at(it).is_route());
+        // The sender may have chosen this relay for an extra link that has only just been given up.
+        let is_counted_on = |link: &Link| {
+            label.from != self.node && now < link.counted_on_until && link.is_trusted()
+        };
+        let mut is_usable =
+            direct.map(|it| self.links.at(it)).is_some_and(|it| it.is_route() || is_counted_on(it));
         let needs_direct = || label.handling.intersects(DIRECT) || label.is_bulk();
         // mutant: grid_raft_is_direct
         if !is_usable && label.from == self.node && needs_direct() {
@@ -154,6 +159,9 @@ impl Transport {
         match self.best_relay(routes, label, trail, now) {
             // mutant: grid_sidesteps
             Some(place) if self.is_late(place, now) => {
+                if self.links.at(place).has_recovered(&self.pace, now) {
+                    return Some(place);
+                }
                 self.sidestep(label, trail, now).or(Some(place))
             }
             None if !trail.is_empty() && routes.reaches(&self.layout, to) => {

@@ -111,6 +111,28 @@ fn links_that_fail_one_way_or_both_are_gone_round_until_they_mend() {
 }
 
 #[test]
+fn a_link_that_has_stalled_relays_again_once_it_answers_promptly() {
+    let mut network = cluster(54);
+    let (far, near): (Vec<_>, Vec<_>) = network.neighbours(0).into_iter().partition(|&it| it >= 9);
+    // Both shortest ways to `beyond` begin with one of these.
+    let stalled = [far[0], near[0]];
+    let is_beyond = |&node: &usize| {
+        node != 0 && stalled.iter().all(|peer| network.neighbours(node).contains(peer))
+    };
+    let beyond = (0..54).find(is_beyond).unwrap();
+    // The last probe is held up for a time that depends on when the stall ends.
+    for stall in (1000..1500).step_by(100) {
+        for peer in stalled {
+            network.held.extend([(0, peer), (peer, 0)].map(|way| (way, network.now + ms(stall))));
+        }
+        network.exchange(&stalled.map(|peer| (peer, 0)).repeat(20), Handling::QUESTION, stall);
+        network.run(ms(1100));
+        assert_eq!(network.assert_delivers(&[(0, beyond)]), 2, "after {stall} ms");
+        network.run(ms(10_000));
+    }
+}
+
+#[test]
 fn a_link_that_loses_only_large_packets_stays_dead() {
     let mut network = cluster(3);
     network.narrowed.insert((0, 1), 1500);

@@ -141,3 +141,22 @@ fn a_mesh_that_grows_into_a_grid_closes_its_spare_links_under_load() {
     assert_eq!(network.exchange(&pairs, Handling::QUESTION, 41_000).lost, 0);
     assert!((0..54).all(|node| network.sockets(node) == 13));
 }
+
+#[test]
+fn no_frame_goes_a_longer_way_while_former_links_are_given_up() {
+    let mut network = cluster(45);
+    network.layout = Arc::new(Layout::new(members(54)));
+    (45..54).for_each(|node| network.start(node, network.layout.clone()));
+    // The nodes hear of the change in turn, and so give up their former links in turn.
+    for node in 0..45 {
+        network.nodes[node].transport.obey(Order::Layout(network.layout.clone()), network.now);
+        network.wake(node, network.now);
+        network.run(ms(20));
+    }
+    // Idle links would be closed sooner.
+    let pairs = network.random_pairs(20_000);
+    assert_eq!(network.exchange(&pairs, Handling::QUESTION, 28_500).lost, 0);
+    let outcome = network.exchange(&pairs, Handling::QUESTION, 3000);
+    // Six cells in a row are at most two hops across.
+    assert_eq!((outcome.lost, outcome.most_hops), (0, 2));
+}

@@ -79,6 +79,11 @@ impl Cluster {
         Ok(Cluster { errands: Errands::offer(&self, store, will_write, jobs.into())?, ..self })
     }
 
+    /// Whether the nodes do the jobs.
+    pub fn has_errands(&self) -> bool {
+        self.errands.is_some()
+    }
+
     /// How many jobs to have under way, if each process that does any is to have so many.
     pub fn threads(&self, jobs: usize) -> usize {
         self.errands.as_ref().map_or(jobs, |it| it.threads(jobs))

@@ -162,7 +162,11 @@ impl Backup {
             "{store} is not empty, and holds a backup of another cluster; give --to a new one"
         );
         let cluster = Cluster::new(members, &overview.status, patience).near_leaders(&overview);
-        let cluster = cluster.with_errands(&store, true, args.cluster.jobs)?;
+        let cluster = cluster.with_errands(&store, true, args.cluster.own_backup_jobs())?;
+        let jobs = match cluster.has_errands() {
+            true => args.cluster.jobs(),
+            false => args.cluster.own_backup_jobs(),
+        };
         let (writer, id) = (random() as u32, existing.as_ref().map_or_else(random, |it| it.id));
         let manifest = existing.filter(|_| !is_new).unwrap_or_else(|| {
             Manifest::new(id, overview.status.cluster.clone(), overview.slots.clone(), &down)
@@ -186,7 +190,7 @@ impl Backup {
         });
         let backup = Backup {
             run: take::Backup::new(manifest, writer, LEASE_SECONDS, save),
-            jobs: cluster.threads(args.cluster.jobs.into()),
+            jobs: cluster.threads(jobs.into()),
             cluster,
             store,
             saved_at: Mutex::new(Instant::now()),

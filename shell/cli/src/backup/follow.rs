@@ -6,9 +6,9 @@ use std::{collections::BTreeSet, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tallyport_backup::{
+    catalog::Catalog,
     files::Missing,
     finish_now,
-    format::Catalog,
     stage::{DisksFull, Fenced, Round},
 };
 use tallyport_model::{

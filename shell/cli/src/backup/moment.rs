@@ -12,11 +12,12 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use tallyport_backup::{
     Host, Job, Verify,
-    bases::Base,
+    bases::{self, Base},
+    catalog::Catalog,
     changes::{Piece, Span, Summary},
     finish_now,
-    format::{BASES, Catalog, shard_series},
-    replay::{self, Source},
+    format::{BASES, shard_series},
+    replay::Source,
 };
 use tallyport_model::{
     ClusterId,
@@ -141,7 +142,7 @@ pub fn choose_with(
         time: time.or(kept_time).unwrap_or(latest.time),
         retention_cutoff,
         edges: edges.map(|(lines, _)| lines),
-        sources: finish_now(replay::sources(
+        sources: finish_now(bases::sources(
             &reader.crew(None, &quiet),
             &search.catalog,
             last,

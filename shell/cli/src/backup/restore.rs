@@ -44,8 +44,6 @@ const NOT_EMPTY: &str = "the cluster is not empty: it has keys or outcomes, or p
 const OPENED_AT_ONCE: usize = 256;
 
 #[derive(clap::Args)]
-// The cluster serves nobody yet, so no room is left for trades.
-#[command(mut_arg("jobs", |jobs| jobs.default_value("12")))]
 pub struct RestoreArgs {
     /// The directory or s3://BUCKET/PREFIX that `tallyport backup` wrote
     #[arg(long, value_name = "DIR")]
@@ -89,8 +87,9 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     let patience = Patience::new(!args.check);
     let store = Store::open(args.from.clone())
         .and_then(|it| args.key_file.unlock(it.with_patience(patience)));
-    let reader =
-        store.and_then(|it| Reader::open(it, args.cluster.jobs)).with_context(|| refusal(&args))?;
+    let reader = store
+        .and_then(|it| Reader::open(it, args.cluster.jobs()))
+        .with_context(|| refusal(&args))?;
     if let Some(members) = members {
         let mut admin = Admin::among(&members);
         let overview = admin.overview()?;
@@ -98,7 +97,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
         let cluster = cluster.near_leaders(&overview).with_errands(
             &reader.store,
             false,
-            args.cluster.jobs,
+            args.cluster.jobs(),
         )?;
         return restore_into(&args, &cluster, &mut admin, reader);
     }

@@ -28,11 +28,13 @@ use crate::{
 };
 
 /// The releases whose directories this build opens.
-const RELEASES: [&str; 4] = [LATEST, "f4bd482c", MIGRATED[0], MIGRATED[1]];
-/// It was at cluster version 2, and the others at 1. Only it has lists, sorted sets, a split and a standby.
-const LATEST: &str = "b6749427";
+const RELEASES: [&str; 5] = [NEWEST, FORMAT_11, "f4bd482c", MIGRATED[0], MIGRATED[1]];
+/// It is at cluster version 3, and only it has an encrypted backup.
+const NEWEST: &str = "0.3.0";
+/// It was at cluster version 2, and those before it at 1. They have no lists, sorted sets, split or standby.
+const FORMAT_11: &str = "b6749427";
 /// One for each older format. The second ran with `TALLYPORT_PARALLEL_COMMITS=never`.
-const MIGRATED: [&str; 3] = ["fd0a86f8", "dffd4bf", LATEST];
+const MIGRATED: [&str; 3] = ["fd0a86f8", "dffd4bf", FORMAT_11];
 /// The same with `always`.
 const PARALLEL: &str = "dffd4bf-parallel";
 
@@ -96,7 +98,9 @@ fn both_kinds_of_backup_restore_whole() {
         let root = unpack(release);
         let answers = answers(&root);
         let until = format!("followed --until {}", answers["until"].as_str().unwrap());
-        for (moment, from) in [("once", "once"), ("followed", "followed"), ("until", &until)] {
+        let plain = [("once", "once"), ("followed", "followed"), ("until", &until)];
+        let encrypted = (release == NEWEST).then_some(("once", "encrypted --key-file backups/key"));
+        for (moment, from) in plain.into_iter().chain(encrypted) {
             let cluster = Cluster::start(1);
             let mut restore =
                 tallyport(&format!("restore --host {} --from backups/{from}", cluster.host(0)));
@@ -109,8 +113,9 @@ fn both_kinds_of_backup_restore_whole() {
 
 #[test]
 fn a_standby_of_an_earlier_release_is_promoted_with_what_it_has_or_catches_up_first() {
-    for (catches_up, moment) in [(false, "until"), (true, "followed")] {
-        let mut fixture = Fixture::unpack(LATEST, "standby");
+    let cases = [NEWEST, FORMAT_11].map(|it| [(it, false, "until"), (it, true, "followed")]);
+    for &(release, catches_up, moment) in cases.as_flattened() {
+        let mut fixture = Fixture::unpack(release, "standby");
         assert_eq!(fixture.start_standby()["version"], json!(ClusterVersion::at(Version::OLDEST)));
         let log = fixture.path("follower.log");
         let follower = catches_up.then(|| {
@@ -165,7 +170,11 @@ fn a_killed_fixture_has_unapplied_entries_and_open_intents() {
         };
         let decided = intents.iter().filter(|(_, row)| is_decided(row)).count();
         let has_both = decided >= 10 && intents.len() - decided >= 10;
-        assert!(has_both || release != LATEST, "{decided} of {} are decided", intents.len());
+        assert!(
+            has_both || ![NEWEST, FORMAT_11].contains(&release),
+            "{decided} of {} are decided",
+            intents.len()
+        );
     }
 }
 

@@ -8,6 +8,7 @@ The archive holds:
     killed/node1..3    the directories as SIGKILL left them, in the middle of transactions
     stopped/node1..3   the same after those were sent again, and the nodes were stopped with SIGTERM
     backups/once       a backup
+    backups/encrypted  another of the same data, with its key in backups/key
     backups/followed   a continuous backup
     standby            a stopped standby of one node, which has followed part of that
     answers.json       commands, each with the release's reply; one character stands for one byte
@@ -264,7 +265,8 @@ def trade(sender: int, number: int) -> tuple[str, Request]:
         f"ZADD ranks:{me} {number} {id_} ZINCRBY leaders 1 {me} ZREM ranks:{me} none "
         f"SADD seen:{me} {id_} SREM seen:{me} none PEXPIREAT seen:{me} {YEAR_2100} "
         f"HSET chest:{me} {number} x HDEL chest:{me} {number - 1} GET mark:{me} NOTE a-sale",
-        f"EVAL {COUNT} 1 counted:{me} 1 2 ADD fees 1 SET mark:{me} {number} ADD spent:{me} 1",
+        f"EVAL {COUNT} 1 counted:{me} 1 2 ADD fees 1 SET mark:{me} {number} ADD spent:{me} 1 "
+        f"RPUSH sales:{me} {number}",
     ]
     blocks = [
         f"SADD guild:{me} {id_}; APPEND note:{me} a; INCR count:{me}; SETBIT bits:{me} {number} 1;"
@@ -318,6 +320,7 @@ def write(cluster: Cluster, stack: ExitStack) -> dict[str, object]:
     client.ask("ACL SETUSER shop on >sesame ~shop:* %R~wallet:* +@read +@write")
     client.ask("ACL SETUSER retired off >retired ~* +@read")
     client.ask("ACL SETUSER herald on >herald &news:* +@read")
+    client.ask("ACL SETUSER batch on >batch ~* +@all priority=low rate=100")
     _, sha = client.ask(f"SCRIPT LOAD {LOADED}")
     client.ask("MSET " + " ".join(f"{wallet} 1000" for wallet in WALLETS))
     settled: dict[str, Exchange] = {}
@@ -336,6 +339,8 @@ def write(cluster: Cluster, stack: ExitStack) -> dict[str, object]:
     client = Client(root, HOSTS[0])
     backups = {"once": client.read_everything(list(settled)) + client.resend(settled)}
     cluster.run("backup --to backups/once")
+    (root / "backups/key").write_text("A" * 43 + "=\n")
+    cluster.run("backup --to backups/encrypted --key-file backups/key")
 
     follower = cluster.spawn("backup --to backups/followed --follow")
     stack.callback(follower.kill)
@@ -383,6 +388,7 @@ def write(cluster: Cluster, stack: ExitStack) -> dict[str, object]:
     reads = client.read_everything([*settled, *unanswered])
     reads += [client.ask("RETENTION"), client.ask("ACL USERS"), client.ask("ACL GETUSER shop")]
     reads += [client.ask("ACL GETUSER herald"), client.ask(f"EVALSHA {sha} 0 echo")]
+    reads += [client.ask("ACL GETUSER batch")]
     status = json.loads(cluster.run("status --json"))
     cluster.stop(signal.SIGTERM)
     cluster.keep("stopped")

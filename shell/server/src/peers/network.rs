@@ -129,7 +129,8 @@ impl Network {
     ) -> io::Result<Network> {
         let count = planes_for(config.threads);
         let mut settings = Settings {
-            pause: LONGEST_INTERVAL,
+            // A packet can wait for the peer's next round, and its answer for this node's.
+            pause: 2 * LONGEST_INTERVAL,
             page_budget: Budget::new(Shares::of(config.memory).clients),
             piece_budget: receive_budget(config.memory),
             ..Settings::default()

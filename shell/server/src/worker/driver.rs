@@ -192,7 +192,7 @@ impl Driver {
 
 impl Surroundings for Shell {
     fn clocks(&self) -> (Instant, Timestamp) {
-        (self.dispatcher.node.now(), system::wall_time())
+        system::both_clocks(|| self.dispatcher.node.now())
     }
 
     fn cpu_time(&self) -> Duration {
@@ -318,7 +318,7 @@ impl Shell {
 
     fn handle_mail(&mut self, worker: &mut Worker, now: Instant) {
         for mut mail in self.mail.drain(..) {
-            self.tally.inputs += 1;
+            self.tally.inputs += usize::from(!matches!(mail, Mail::Input(Input::Disk(_))));
             self.tally.messages += mail.weight();
             match mail {
                 Mail::Input(input) => {
@@ -444,7 +444,7 @@ impl Host for Dispatcher {
                 return Route::Elsewhere;
             }
             Call::Moment => {
-                let (present, wall) = (self.node.now(), system::wall_time());
+                let (present, wall) = system::both_clocks(|| self.node.now());
                 let (agreed, told) =
                     (worker.agreed_wall(present).if_agreed(), worker.tell_time(present, wall));
                 Response::Moment(Moment { now, wall, told, agreed, serial: ticket.0 })

@@ -26,9 +26,10 @@ const SHORT_INTERVAL: Duration = Duration::from_micros(100);
 const BUSY_INPUTS: u32 = 4;
 /// Beyond so many peers, the long interval is this much for each, up to a limit. A message waits half of
 /// it at each node that it reaches, and a trade reaches about twelve. The limit is what leaves the slowest 1%
-/// of trades within 25 ms on one machine, and within 50 ms across a grid of machines 2 ms apart.
+/// of trades within 25 ms on one machine, and within 50 ms across a grid of machines 2 ms apart. The slowest 1% of
+/// reads take about four intervals, which is within 5 ms for up to twelve nodes.
 pub const FEW_PEERS: usize = 2;
-const INTERVAL_PER_PEER: Duration = Duration::from_micros(130);
+const INTERVAL_PER_PEER: Duration = Duration::from_micros(105);
 pub const LONGEST_INTERVAL: Duration = Duration::from_micros(1400);
 /// It is taken up once it would gather this many messages, and kept while it gathers the second number.
 const GATHERED: (u32, u32) = (3, 2);
@@ -49,7 +50,8 @@ const SPINS_PER_POLL: u32 = 64;
 /// What a turn has taken in.
 #[derive(Default)]
 pub struct Tally {
-    /// The sockets that were ready, and the pieces of mail.
+    /// The sockets that were ready, and the pieces of mail. The disk's are left out, since a sync's answers
+    /// come all at once, and a pause would not gather them any better.
     pub inputs: usize,
     /// The messages that those have brought. Their number does not depend on the pauses.
     pub messages: usize,
@@ -225,7 +227,7 @@ mod tests {
             |(peers, messages)| (interval_among(peers, messages).as_secs_f64() * 1e6).round();
         assert_eq!(
             [(2, 1000), (10, 1), (10, 10), (10, 18), (10, 1000)].map(micros),
-            [0., 0., 1300., 1300., 1300.]
+            [0., 0., 1050., 1050., 1050.]
         );
         assert_eq!([(400, 2), (400, 5), (400, 1000)].map(micros), [0., 1400., 1400.]);
     }

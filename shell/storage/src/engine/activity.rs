@@ -10,18 +10,15 @@ use rocksdb::properties;
 use tallyport_model::GroupId;
 
 use super::{Engine, keys::Family};
-
-/// Each deleted head pays for the compaction of about three rows. So deleted heads are never many times
-/// as common as live ones, unless both are few beside a write buffer.
-const WORTH_OF_DELETED_HEAD: u64 = 128;
-/// Compacting so many bytes takes about as long as stepping over one deleted row.
-const WORTH_OF_PASSED_ROW: u64 = 16;
+use crate::limits::activity::{WORTH_OF_DELETED_HEAD, WORTH_OF_PASSED_ROW};
 
 #[derive(Default)]
 pub(super) struct Activity {
     /// The bytes put in each shard since this process started, or since it was last emptied.
     written: BTreeMap<GroupId, u64>,
     pub deletions: Deletions,
+    /// The groups whose rows have all been deleted, each with RocksDB's sequence number for that.
+    pub removals: BTreeMap<GroupId, u64>,
     /// By family.
     pub clutter: [Clutter; Family::ALL.len()],
 }
@@ -34,8 +31,6 @@ pub(super) struct Deletions {
     pub net_bytes: u64,
     /// RocksDB's sequence number for the latest. A view that is older keeps those rows alive.
     pub sequence: u64,
-    /// Whether all of some group's rows are among them.
-    pub has_removal: bool,
 }
 
 /// The deleted rows that lie in the way of a family's scans.
@@ -57,7 +52,7 @@ pub(super) struct WriteCounts {
 
 impl WriteCounts {
     pub const REMOVAL: WriteCounts =
-        WriteCounts { put_bytes: 0, freed_bytes: Some(u64::MAX), is_removal: true };
+        WriteCounts { put_bytes: 0, freed_bytes: None, is_removal: true };
 
     pub fn add_freed(&mut self, bytes: u64) {
         self.freed_bytes = Some(self.freed_bytes.unwrap_or(0).saturating_add(bytes));
@@ -68,7 +63,6 @@ impl Deletions {
     pub fn merge(&mut self, other: Deletions) {
         self.groups.extend(other.groups);
         self.net_bytes = self.net_bytes.saturating_add(other.net_bytes);
-        self.has_removal |= other.has_removal;
         self.sequence = self.sequence.max(other.sequence);
     }
 }
@@ -81,12 +75,14 @@ impl Engine {
     pub(super) fn note_write(&self, group: GroupId, counts: WriteCounts) {
         let mut activity = self.activity();
         *activity.written.entry(group).or_default() += counts.put_bytes;
+        if counts.is_removal {
+            activity.removals.insert(group, self.db.latest_sequence_number());
+        }
         let deletions = &mut activity.deletions;
         let freed = deletions.net_bytes.saturating_add(counts.freed_bytes.unwrap_or(0));
         deletions.net_bytes = freed.saturating_sub(counts.put_bytes);
         if counts.freed_bytes.is_some() {
             deletions.groups.insert(group);
-            deletions.has_removal |= counts.is_removal;
             deletions.sequence = self.db.latest_sequence_number();
         }
     }

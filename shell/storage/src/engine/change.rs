@@ -19,13 +19,10 @@ use super::{
     leaves,
     run::{Net, Outcome, Outcomes, Run},
 };
-use crate::error::DiskError;
+use crate::{error::DiskError, limits::change::BULK_ROWS};
 
 /// A row's name, and its new value unless it is deleted.
 pub(super) type RowChange<'a> = (&'a [u8], Option<&'a [u8]>);
-
-/// A checkpoint counts as bulk only from so many rows on.
-const BULK_ROWS: usize = 4096;
 
 /// Whether it is of a restore or a load, whose rows are each written once, so that the stage would only copy them.
 /// Each entry may also change one row that they all share. See journal/decisions/sorted-layers.md.

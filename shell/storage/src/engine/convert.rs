@@ -7,9 +7,7 @@ use super::{
     Engine,
     keys::{self, Family},
 };
-use crate::error::DiskError;
-
-const BATCH_BYTES: usize = 1 << 20;
+use crate::{error::DiskError, limits::convert::BATCH_BYTES};
 
 /// What becomes of a row.
 pub(crate) enum Converted {

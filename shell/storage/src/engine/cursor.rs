@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tallyport_model::{GroupId, rows::packed};
 
 use super::{
-    keys::{self, ROW_HEADER},
+    keys::{self, ROW_HEADER, Span},
     leaves::{self, FieldRows},
     run::{Outcomes, Run},
     sealed::PackedRows,
@@ -63,29 +63,6 @@ impl Stored<'_> {
             Stored::Packed(rows) => rows.row(),
             Stored::Fields(rows) => rows.row(),
         }
-    }
-}
-
-/// The names that start with `prefix`, and come before `until` if there is one.
-#[derive(Clone, Copy)]
-pub struct Span<'a> {
-    pub prefix: &'a [u8],
-    pub until: Option<&'a [u8]>,
-}
-
-impl<'a> Span<'a> {
-    pub fn under(prefix: &'a [u8]) -> Span<'a> {
-        Span { prefix, until: None }
-    }
-
-    /// The first key after the span's rows.
-    pub fn end(self, group: GroupId) -> Vec<u8> {
-        let end = keys::after_rows(group, self.prefix);
-        self.until.map(|until| keys::row(group, until)).filter(|it| *it < end).unwrap_or(end)
-    }
-
-    pub fn contains(self, name: &[u8]) -> bool {
-        name.starts_with(self.prefix) && self.until.is_none_or(|until| name < until)
     }
 }
 

@@ -1,13 +1,15 @@
-// The file system that RocksDB is given. It differs from the usual one in three ways.
+// The file system that RocksDB is given. It differs from the usual one in four ways.
 //
 // - It takes a spent quota for a full disk. RocksDB resumes after ENOSPC, but stops for good after
 //   EDQUOT. A failed sync is left as it is.
 // - A thread may ask to read only what the kernel's page cache holds. See page_cache.rs.
 // - Only so many blob files are open at once, however many RocksDB believes to be.
+// - Writes are counted, and those of compactions may be paced. See debt.rs.
 
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstring>
 #include <map>
@@ -33,15 +35,27 @@ IOStatus translate(IOStatus status) {
   return full;
 }
 
+std::atomic<uint64_t> written_bytes;
+std::atomic<uint32_t> pause_per_mib;
+
+// RocksDB gives only a compaction's writes a low priority, and raises that while writes are stalled.
+void note_write(Env::IOPriority priority, size_t bytes) {
+  written_bytes += bytes;
+  if (priority != Env::IO_LOW) return;
+  if (uint64_t pause = (uint64_t{pause_per_mib} * bytes) >> 20) usleep(pause);
+}
+
 struct File : FSWritableFileOwnerWrapper {
   using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
 
   IOStatus Append(const Slice& data, const IOOptions& io, IODebugContext* debug) override {
+    note_write(io.rate_limiter_priority, data.size());
     return translate(target()->Append(data, io, debug));
   }
 
   IOStatus Append(const Slice& data, const IOOptions& io, const DataVerificationInfo& checksum,
                   IODebugContext* debug) override {
+    note_write(io.rate_limiter_priority, data.size());
     return translate(target()->Append(data, io, checksum, debug));
   }
 
@@ -249,6 +263,10 @@ extern "C" bool tallyport_forbid_waiting(bool is_forbidden) {
   must_not_wait = is_forbidden;
   return std::exchange(has_met_blob, false);
 }
+
+extern "C" uint64_t tallyport_written_bytes() { return written_bytes; }
+
+extern "C" void tallyport_pace_compactions(uint32_t micros_per_mib) { pause_per_mib = micros_per_mib; }
 
 extern "C" void tallyport_guard_blobs(Options* options) {
   options->blob_cache = std::make_shared<BlobCache>(options->blob_cache);

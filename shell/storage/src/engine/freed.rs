@@ -3,7 +3,7 @@
 //! A deleted row may be ten bytes or ten megabytes, and neither the log nor RocksDB says which. A read
 //! that fails counts as nothing, since the estimate only decides when to compact.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rocksdb::{Range, ReadOptions};
 use tallyport_model::GroupId;
@@ -13,19 +13,10 @@ use super::{
     keys::{self, Family},
     options::least_blob_bytes,
 };
-
-/// So many of a write's deleted rows are read, and one more for each `ROWS_PER_SAMPLE`.
-const LEAST_SAMPLES: usize = 16;
-const ROWS_PER_SAMPLE: usize = 256;
-/// A rough estimate reads this fraction of those.
-const ROUGH_DIVISOR: usize = 8;
-/// Sampling ends after this long, so that a slow device does not hold up the write.
-const SAMPLING_TIME: Duration = Duration::from_millis(10);
-/// So much of a deleted range is read. The tables' indexes tell the rest.
-const RANGE_ROWS: usize = 32;
-const RANGE_BYTES: u64 = 256 << 10;
-/// About what a table holds for a row besides a short value, or for a row whose value is in a blob file.
-const TABLE_OVERHEAD: u64 = 24;
+use crate::limits::engine_freed::{
+    LEAST_SAMPLES, RANGE_BYTES, RANGE_ROWS, ROUGH_DIVISOR, ROWS_PER_SAMPLE, SAMPLING_TIME,
+    TABLE_OVERHEAD,
+};
 
 impl Engine {
     /// What these rows of one family take, of which there is at least one.

@@ -211,6 +211,29 @@ pub fn head_length(name: &[u8]) -> Option<usize> {
     Some(name.len() - rest.len())
 }
 
+/// The names that start with `prefix`, and come before `until` if there is one.
+#[derive(Clone, Copy)]
+pub struct Span<'a> {
+    pub prefix: &'a [u8],
+    pub until: Option<&'a [u8]>,
+}
+
+impl<'a> Span<'a> {
+    pub fn under(prefix: &'a [u8]) -> Span<'a> {
+        Span { prefix, until: None }
+    }
+
+    /// The first key after the span's rows.
+    pub fn end(self, group: GroupId) -> Vec<u8> {
+        let end = after_rows(group, self.prefix);
+        self.until.map(|until| row(group, until)).filter(|it| *it < end).unwrap_or(end)
+    }
+
+    pub fn contains(self, name: &[u8]) -> bool {
+        name.starts_with(self.prefix) && self.until.is_none_or(|until| name < until)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -28,14 +28,9 @@ use tallyport_model::{GroupId, codec::Malformed, rows::packed};
 
 use super::{
     Engine,
-    cursor::Span,
     keys::{self, Family, ROW_HEADER},
 };
-use crate::error::DiskError;
-
-/// A leaf of more than this is divided, unless it has only one field. A leader keeps a hash of up to this
-/// size in one buffer too.
-pub const MOST_BYTES: usize = 8 << 10;
+use crate::{engine::keys::Span, error::DiskError, limits::leaves::MOST_BYTES};
 
 /// What follows a collection's head in the name of its whole leaf, and of its final one. A field has 0.
 const WHOLE: u8 = 1;

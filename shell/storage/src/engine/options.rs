@@ -18,32 +18,21 @@ use super::{
     leaves::{self, tidy::Untidy},
     page_cache,
 };
-use crate::{Config, config::MIB};
+use crate::{
+    Config,
+    limits::{
+        config::MIB,
+        options::{
+            BLOB_BYTES, COMPACTION_NICENESS, COMPRESSED_BLOB_BYTES, COMPRESSED_BLOCK_BYTES,
+            CONTENTS_BLOCK_BYTES, LEVEL_ZERO_LIMIT, LEVEL_ZERO_TRIGGER, SEALED_LEVEL_BYTES,
+            SEALED_LEVEL_ZERO_TRIGGER, ZSTD_LEVEL,
+        },
+    },
+};
 
-/// Compaction yields to the workers, but still gets a quarter of a busy core. At the lowest
-/// priority it would get nothing under load, until writes stalled.
-const COMPACTION_NICENESS: i32 = 5;
-/// Values from this size on are written once, beside the tables, and not at every compaction.
-const BLOB_BYTES: u64 = 1024;
-/// A hash of a few kilobytes usually lies in one block of this size, and so takes one read.
-const CONTENTS_BLOCK_BYTES: usize = 8 << 10;
-/// Outcomes and history are compressed in blocks of this size. Larger ones gain nothing more.
-const COMPRESSED_BLOCK_BYTES: usize = 16 << 10;
-/// Blob files are not compressed, so ordinary pages of history are kept out of them.
-pub const COMPRESSED_BLOB_BYTES: u64 = 32 << 10;
-/// Higher levels are slower, and make these rows no smaller.
-const ZSTD_LEVEL: i32 = 1;
 /// A newer RocksDB would otherwise write its own default, which the release before could not read.
 /// Raising this is a change of the disk's format.
 const TABLE_FORMAT: i32 = 7;
-/// A compaction of level 0 rewrites all of the level below, which is many times a flush, so it waits
-/// for this many files. Their filters keep them out of most reads.
-const LEVEL_ZERO_TRIGGER: i32 = 8;
-/// A sealed family's tables are a few thousandths of its size, so its levels are small too.
-const SEALED_LEVEL_ZERO_TRIGGER: i32 = 4;
-const SEALED_LEVEL_BYTES: u64 = 2 * MIB;
-/// With this many files in level 0, writes wait for a compaction.
-pub const LEVEL_ZERO_LIMIT: i32 = 24;
 
 pub fn cache(config: &Config) -> Cache {
     // This kind takes no lock on a hit. Zero lets it size its own table as it fills.
@@ -244,7 +233,7 @@ pub fn least_blob_bytes(family: Family) -> u64 {
     match family {
         Family::Receipts => COMPRESSED_BLOB_BYTES,
         // Only a leaf of one large field stays so large.
-        Family::Leaves => leaves::MOST_BYTES as u64 + 1,
+        Family::Leaves => crate::limits::leaves::MOST_BYTES as u64 + 1,
         _ => BLOB_BYTES,
     }
 }

@@ -19,7 +19,7 @@ use tallyport_model::{
 
 use super::{
     Engine,
-    cursor::{Cursor, Span, Stored},
+    cursor::{Cursor, Stored},
     keys::{self, Family, ROW_HEADER},
     leaves::{self, FieldRows},
     page_cache::without_waiting,
@@ -28,12 +28,11 @@ use super::{
     sealed::PackedRows,
     stage::Runs,
 };
-use crate::error::DiskError;
-
-/// A worker reads no more than this for one query, and leaves longer answers to a reader thread.
-const INLINE_BYTES: usize = 32 << 10;
-/// Nor does it step over more deleted or overwritten rows than this in a row.
-const INLINE_SKIPS: u64 = 256;
+use crate::{
+    engine::keys::Span,
+    error::DiskError,
+    limits::engine_read::{INLINE_BYTES, INLINE_SKIPS},
+};
 
 /// Which of a group's states is read.
 enum Source<'a> {
@@ -195,7 +194,7 @@ impl Engine {
         if staged.peek().is_none() {
             return Ok(Some(packed::answer(&leaf)));
         }
-        let mut fields = Vec::with_capacity(2 * leaf.len().min(leaves::MOST_BYTES));
+        let mut fields = Vec::with_capacity(2 * leaf.len().min(crate::limits::leaves::MOST_BYTES));
         packed::apply(&leaf, staged, &mut fields)?;
         Ok(Some(packed::answer(&fields)))
     }

@@ -10,9 +10,7 @@ use rocksdb::{ColumnFamily, DB, ReadOptions};
 use tallyport_model::GroupId;
 
 use super::keys::{self, TIMED_RECEIPTS};
-
-/// A start gives up on finding the bound rather than step over more deleted rows than this at once.
-const MAX_SKIPS: u64 = 100_000;
+use crate::limits::receipt_bound::MAX_SKIPS;
 
 /// None of the receipts that it covers has a later time. The bound never falls, so it holds for old
 /// snapshots too.

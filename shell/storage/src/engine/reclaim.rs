@@ -28,9 +28,16 @@ use super::{
     keys::{self, Family},
     options,
 };
-use crate::{Config, config::MIB, error::DiskError};
+use crate::{
+    Config,
+    error::DiskError,
+    limits::reclaim::{
+        CHECK_INTERVAL, GARBAGE_PERCENT, GARBAGE_PERCENT_IF_FULL, LEAST_CLUTTER,
+        LEAST_ENGINE_BYTES, MASS_DELETION_DIVISOR, RETRY_DELAYS, TABLES_IN_A_STEP,
+        TABLES_PER_GARBAGE, USUAL_GARBAGE_PERCENT, WORTH_OF_EMPTY_LEAF_BYTE,
+    },
+};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const BLOB_FAMILIES: [Family; 6] = [
     Family::Heads,
     Family::Contents,
@@ -39,25 +46,6 @@ const BLOB_FAMILIES: [Family; 6] = [
     Family::Outcomes,
     Family::History,
 ];
-const TABLES_IN_A_STEP: usize = 4;
-/// It is a mass deletion when the engine has lost this fraction of its bytes.
-const MASS_DELETION_DIVISOR: u64 = 8;
-/// A smaller engine has too little to give back, unless its disk is full.
-const LEAST_ENGINE_BYTES: u64 = 8 * MIB;
-/// Less clutter than this, which is some thousands of rows, is not worth the syncs of a flush.
-const LEAST_CLUTTER: u64 = MIB / 2;
-/// Empty leaves are compacted away once their keys are this fraction of all leaves.
-const WORTH_OF_EMPTY_LEAF_BYTE: u64 = 4;
-/// After a mass deletion, blob files are collected until less than this share of them is garbage.
-const GARBAGE_PERCENT: u64 = 20;
-const GARBAGE_PERCENT_IF_FULL: u64 = 1;
-/// At any other time they are collected from this share on, the older half at a time.
-const USUAL_GARBAGE_PERCENT: u64 = 40;
-/// That rewrites all of the family's tables, so it also waits until they are no more than so many times
-/// the garbage.
-const TABLES_PER_GARBAGE: u64 = 4;
-/// A compaction that fails stops all writes until RocksDB has resumed, so the tries grow further apart.
-const RETRY_DELAYS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(64)];
 
 struct Reclaimer<'a> {
     engine: &'a Engine,
@@ -125,6 +113,7 @@ impl Reclaimer<'_> {
         } else if self.is_due(is_full) {
             self.owe(Vec::new());
         }
+        self.owe_removals();
         self.owe_clutter();
         if Instant::now() < self.retry_at {
             return Ok(());
@@ -144,14 +133,13 @@ impl Reclaimer<'_> {
 
     fn is_due(&self, is_full: bool) -> bool {
         let engine = self.engine;
-        let Deletions { net_bytes, sequence, has_removal, .. } = engine.activity().deletions;
+        let Deletions { net_bytes, sequence, .. } = engine.activity().deletions;
         let is_mass_deletion = || {
             net_bytes >= engine.live_bytes() / MASS_DELETION_DIVISOR
                 && engine.size() >= LEAST_ENGINE_BYTES
         };
-        // A replica may have been removed for a damaged table, which would stop its successor too.
         sequence.min(self.oldest_visible()) > self.reclaimed_through
-            && (is_full || has_removal || net_bytes > 0 && is_mass_deletion())
+            && (is_full || net_bytes > 0 && is_mass_deletion())
     }
 
     /// The sequence number that the oldest view reads at. No later deletion can free anything.
@@ -170,6 +158,17 @@ impl Reclaimer<'_> {
         self.owes_blobs = true;
         if deletions.sequence > self.reclaimed_through {
             self.engine.activity().deletions.merge(deletions);
+        }
+    }
+
+    /// A replica may have been removed for a damaged table, which would stop its successor too. So its
+    /// rows are compacted away however few they are, and no other group's are.
+    fn owe_removals(&mut self) {
+        let visible = self.oldest_visible();
+        let removals = &mut self.engine.activity().removals;
+        for (group, _) in removals.extract_if(.., |_, &mut sequence| sequence <= visible) {
+            self.owed.extend(Family::ALL.map(|family| (group, family)));
+            self.owes_blobs = true;
         }
     }
 

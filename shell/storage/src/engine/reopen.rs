@@ -8,12 +8,12 @@ use std::sync::Arc;
 use rocksdb::{Cache, DB, LiveFile, ReadOptions};
 
 use super::{Engine, keys::Family, newest_ledger_table, options};
-use crate::{Config, error::DiskError, layout::ENGINE};
-
-/// No obsolete file is deleted during a call, so one call opens only this many tables.
-const TABLES_PER_CALL: usize = 512;
-const OPEN_FILES: i32 = 32;
-const CACHE_BYTES: usize = 1 << 20;
+use crate::{
+    Config,
+    error::DiskError,
+    layout::ENGINE,
+    limits::reopen::{CACHE_BYTES, OPEN_FILES, TABLES_PER_CALL},
+};
 
 impl Engine {
     /// Opens the manifest, and some of the tables whose names follow `after`. Returns the last of those

@@ -15,26 +15,12 @@ use tallyport_model::{
 };
 
 use super::keys::TIMED_RECEIPTS;
+use crate::limits::engine_run::{
+    DEEPEST_SORT, FEW_TIES, LARGE_BYTES, LOOK_AHEAD, RECENT_ROWS, ROWS_A_MARK, ROWS_A_WORD,
+};
 
 /// So many runs can be merged at once.
 pub const MOST_RUNS: usize = u64::BITS as usize;
-
-/// A value of this size has an allocation of its own, so that merging does not copy it.
-const LARGE_BYTES: usize = 512;
-
-/// With this many rows to a word of the filter, it lets one absent row in fifty through.
-const ROWS_A_WORD: usize = 4;
-const ROWS_A_MARK: usize = 16;
-
-/// Names are compared whole if only so many begin alike, or if they agree for so many bytes.
-const FEW_TIES: usize = 3;
-const DEEPEST_SORT: usize = 64;
-
-/// A checkpoint's changes are folded into those of about so many recent rows, whose table fits the
-/// processor's nearest cache.
-const RECENT_ROWS: usize = 4096;
-/// Rows are fetched this far ahead of being copied in their order.
-const LOOK_AHEAD: usize = 8;
 
 #[derive(Default)]
 pub struct Run {

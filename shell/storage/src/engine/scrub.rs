@@ -10,7 +10,7 @@
 use std::{
     fs,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
@@ -22,24 +22,18 @@ use super::{
     Engine,
     keys::{self, Family},
     leaves,
-    options::COMPRESSED_BLOB_BYTES,
 };
 use crate::{
     Config,
     error::DiskError,
     fs_util::{checksummed, verified},
     layout::SCRUB,
+    limits::{
+        engine_scrub::{LEAST_VOTERS_TO_REBUILD, PIECE_BYTES, REST, SAVE_INTERVAL, TICK},
+        options::COMPRESSED_BLOB_BYTES,
+    },
     notifier::Notifier,
 };
-
-const TICK: Duration = Duration::from_secs(1);
-/// One iterator reads about this much, so it keeps no file or write buffer alive for long.
-const PIECE_BYTES: usize = 256 << 10;
-/// After each piece the thread rests for so many times as long as that took, however short the period.
-const REST: u32 = 3;
-const SAVE_INTERVAL: Duration = Duration::from_secs(60);
-/// A smaller group would have no majority without the damaged replica, so nothing could rebuild it.
-const LEAST_VOTERS_TO_REBUILD: usize = 3;
 
 /// What the scrub has done since the disk was opened.
 #[derive(Default)]

@@ -16,7 +16,7 @@ use std::{
             Ordering::{Relaxed, SeqCst},
         },
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -27,22 +27,13 @@ use super::{
     receipt_bound::ReceiptBound,
     run::{MOST_RUNS, Net, Run},
 };
-use crate::error::DiskError;
-
-/// One group may hold this fraction of the budget, which bounds a merge and a spill.
-const GROUP_DIVISOR: usize = 6;
-/// About so many runs of one size are merged at once. With more, a row is copied less often, and a
-/// search has more runs to ask.
-const FAN_IN: usize = 8;
-/// A group counts as unread once nobody has read it for so long.
-const READ_LATELY: Duration = Duration::from_secs(30);
-/// A group's checkpoints are sorted once they have its share of this fraction of the budget, or so many
-/// bytes. More would not stay in the processor's cache, and cost more to sort than they save.
-const UNSORTED_DIVISOR: usize = 4;
-const MOST_UNSORTED_BYTES: usize = 128 << 10;
-
-/// A spill may then take most of a second, though rows are usually deleted by the chunkful.
-const MOST_CHUNKS_TO_READ: usize = 16_384;
+use crate::{
+    error::DiskError,
+    limits::engine_stage::{
+        FAN_IN, GROUP_DIVISOR, MOST_CHUNKS_TO_READ, MOST_UNSORTED_BYTES, READ_LATELY,
+        UNSORTED_DIVISOR,
+    },
+};
 
 /// Oldest first.
 pub type Runs = Arc<[Arc<Run>]>;

@@ -11,10 +11,10 @@ use tallyport_model::{
     rows::{Query, SortedRows},
 };
 
-use crate::{Requester, Shared, error::DiskError, maintenance::MaintenanceTask, send};
-
-/// Answers are held back for at most this many jobs, to share a worker's wake-up.
-const JOBS_PER_BATCH: usize = 16;
+use crate::{
+    Requester, Shared, error::DiskError, limits::engine_writer::JOBS_PER_BATCH,
+    maintenance::MaintenanceTask, send,
+};
 
 /// The engine's share of [`DiskOp`](tallyport_model::disk::DiskOp).
 pub(crate) enum Job {

@@ -12,8 +12,7 @@ use std::sync::Mutex;
 
 use tallyport_model::disk::{DiskEvent, LogPressure};
 
-use super::files::TRIM_PERIODS;
-use crate::notifier::Notifier;
+use crate::{limits::log_files::TRIM_PERIODS, notifier::Notifier};
 
 /// The pressure on a log of this `size`, beside an engine of that size, on a disk with so much `room`.
 pub(crate) fn pressure(size: u64, budget: u64, engine: u64, room: u64) -> LogPressure {

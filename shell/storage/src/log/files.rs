@@ -20,13 +20,14 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
 use super::pages::PageWriter;
 use crate::{
-    Config, config::Access, error::DiskError, fs_util::sync_directory, notifier::Notifier,
+    Config,
+    config::Access,
+    error::DiskError,
+    fs_util::sync_directory,
+    limits::log_files::{MOST_ZEROS, TRIM_PERIODS},
+    notifier::Notifier,
     space::Space,
 };
-
-/// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
-/// of its contents, by its own length up to this much. An idle node's files thus stay small.
-const MOST_ZEROS: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Files {
@@ -65,9 +66,6 @@ pub(crate) struct Cursor {
     is_cut: bool,
     pages: PageWriter,
 }
-
-/// A trim period lasts until this fraction of the log's budget has been written.
-pub(super) const TRIM_PERIODS: u64 = 8;
 
 /// The length at which the log goes on to its next file.
 pub(super) fn full_length(config: &Config) -> u64 {

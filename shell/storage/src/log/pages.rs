@@ -13,9 +13,9 @@ use std::{
     path::Path,
 };
 
+use crate::limits::log_pages::MOST_DIRECT_BYTES;
+
 pub(super) const PAGE_BYTES: usize = 4096;
-/// A longer write goes through the cache, so that the device gets all of it at once, and not piece by piece.
-const MOST_DIRECT_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct PageWriter {

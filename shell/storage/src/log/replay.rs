@@ -39,14 +39,11 @@ use super::{
 };
 use crate::{
     Config, OpenError, Requester, config::Access, directory::Directory, error::DiskError, fs_util,
-    layout::LOG,
+    layout::LOG, limits::replay::ENTRIES_PER_WRITE,
 };
 
 /// The extensions of raft-engine's two sequences of files.
 const QUEUES: [&str; 2] = ["raftlog", "rewrite"];
-
-/// Keeps each write of a new log below raft-engine's limit, however large its entries are.
-const ENTRIES_PER_WRITE: usize = 32;
 
 type DecodeHeader<'a> = &'a dyn Fn(&[u8]) -> Result<Header, codec::Malformed>;
 

@@ -2,18 +2,14 @@
 //!
 //! A sync costs about as much of the processor as ten trades' rows, whatever it carries. A pause gathers
 //! nothing unless many appends are arriving, so a quiet log, or one client's, never makes one.
-//! journal/decisions/sealed-chunks.md has the measurements.
+//!
+//! The pauses end at multiples of the period by the wall clock. Nodes whose clocks agree then sync together, so
+//! a transaction's next round is in time for the next sync on all of them. Nothing depends on their agreeing.
+//! journal/decisions/stock-clients.md has the measurements.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-/// The least time from the start of one write to the start of the next, while the log is busy.
-const PERIOD: Duration = Duration::from_micros(500);
-/// The log is busy while one period brings at least this many appends.
-const BUSY_APPENDS: u32 = 8;
-/// How often that is decided.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
-/// A shorter sleep would cost more than it might save.
-const LEAST_PAUSE: Duration = Duration::from_micros(50);
+use crate::limits::spacing::{BUSY_APPENDS, LEAST_PAUSE, PERIOD, SAMPLE_INTERVAL};
 
 pub(super) struct Spacing {
     sample_began: Instant,
@@ -26,11 +22,11 @@ impl Spacing {
         Spacing { sample_began: now, appends: 0, is_busy: false }
     }
 
-    /// How long to wait after a write that carried so many appends.
+    /// How long to wait after a write that carried so many appends, and `began` at this `wall` time.
     pub fn pause_after(
         &mut self,
         appends: usize,
-        began: Instant,
+        (began, wall): (Instant, SystemTime),
         ended: Instant,
     ) -> Option<Duration> {
         self.appends = self.appends.saturating_add(appends as u32);
@@ -39,8 +35,15 @@ impl Spacing {
             let is_busy = PERIOD * self.appends >= sampled * BUSY_APPENDS;
             *self = Spacing { is_busy, ..Spacing::new(ended) };
         }
-        PERIOD.checked_sub(ended - began).filter(|&pause| self.is_busy && pause >= LEAST_PAUSE)
+        let pause = until_next_write(wall).checked_sub(ended - began);
+        pause.filter(|&pause| self.is_busy && pause >= LEAST_PAUSE)
     }
+}
+
+/// The time to the multiple of the period that is nearest to one period from now.
+fn until_next_write(wall: SystemTime) -> Duration {
+    let soonest = wall.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default() + PERIOD / 2;
+    PERIOD * 3 / 2 - Duration::from_nanos((soonest.as_nanos() % PERIOD.as_nanos()) as u64)
 }
 
 #[cfg(test)]
@@ -58,11 +61,20 @@ mod tests {
         let write = |_: &u32| {
             let began = *now + Duration::from_micros(idle_micros);
             let ended = began + Duration::from_micros(micros);
-            let pause = spacing.pause_after(appends, began, ended);
+            let pause = spacing.pause_after(appends, (began, SystemTime::UNIX_EPOCH), ended);
             *now = ended + pause.unwrap_or_default();
             pause.is_some()
         };
         (0..1000).filter(write).count()
+    }
+
+    #[test]
+    fn logs_that_begin_at_different_times_fall_into_step() {
+        for began in (0..3000).step_by(7).map(Duration::from_micros) {
+            let wait = until_next_write(SystemTime::UNIX_EPOCH + began);
+            assert_eq!((began + wait).as_nanos() % PERIOD.as_nanos(), 0);
+            assert!(PERIOD / 2 <= wait && wait <= PERIOD * 3 / 2, "{wait:?}");
+        }
     }
 
     #[test]

@@ -13,14 +13,12 @@ use tallyport_model::{
 };
 
 use super::{Log, NODE};
-use crate::{OpenError, error::DiskError};
+use crate::{OpenError, error::DiskError, limits::log_stamp::FEW_COUNTS};
 
 const COUNTS: &[u8] = b"c";
 const RISES: &[u8] = b"d";
 const GAPS: &[u8] = b"g";
 const LOSSES: &[u8] = b"l";
-/// So few counts are written whole each time. Rises would save little, and would need an older file.
-const FEW_COUNTS: usize = 8;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Counts(Vec<(NodeId, u64)>);

@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    time::{Duration, Instant},
+    time::{Instant, SystemTime},
 };
 
 use bytes::Bytes;
@@ -16,24 +16,25 @@ use tallyport_model::{
 };
 
 use super::{
-    Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest, files::TRIM_PERIODS,
-    spacing::Spacing, stamp::Stamper,
+    Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest, spacing::Spacing,
+    stamp::Stamper,
 };
 use crate::{
-    Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
-    notifier::Notifier, quarantine, queue::Queue, send,
+    Requester, Shared,
+    error::DiskError,
+    fresh_marker,
+    limits::{
+        log_files::TRIM_PERIODS,
+        log_writer::{
+            SLOW_WRITE, SLOW_WRITE_DIVISOR, TRIM_PERIODS_KEPT, USUAL_HEADER_BYTES, WRITE_DIVISOR,
+        },
+    },
+    maintenance::MaintenanceTask,
+    notifier::Notifier,
+    quarantine,
+    queue::Queue,
+    send,
 };
-
-/// A write takes no more turns once it is this fraction of the log's budget, and the rest wait for
-/// the next. The writer and each reader keep a buffer of the size of a write.
-const WRITE_DIVISOR: u64 = 128;
-/// After a write that took this long, the next may be this larger fraction. Otherwise each shard with a
-/// large entry would make all of the others wait for one more slow sync.
-const SLOW_WRITE: Duration = Duration::from_millis(100);
-const SLOW_WRITE_DIVISOR: u64 = 16;
-const USUAL_HEADER_BYTES: usize = 160;
-/// How many of the latest trim periods keep their entries.
-const TRIM_PERIODS_KEPT: usize = 4;
 
 pub(crate) enum Job {
     Append(Requester, Append),
@@ -130,6 +131,7 @@ impl Writer {
         let (mut events, mut spacing) = (Vec::new(), Spacing::new(Instant::now()));
         while let Some(first) = turns.pop() {
             let (written_before, began) = (self.written_this_period, Instant::now());
+            let wall = SystemTime::now();
             if let Err(error) = self.write(shared, first, turns, &mut events) {
                 return shared.fail(error);
             }
@@ -147,7 +149,7 @@ impl Writer {
                     MaintenanceTask::Trim(self.end_trim_period(shared.log.size())),
                 );
             }
-            let pause = spacing.pause_after(appends, began, Instant::now());
+            let pause = spacing.pause_after(appends, (began, wall), Instant::now());
             if !shared.log.beat.wait(began)
                 && let Some(pause) = pause
             {
@@ -198,11 +200,12 @@ impl Writer {
         let counts = &shared.sync_counts;
         let stamp = || self.stamper.stamp(&mut self.batch, counts, has_entries);
         let count = has_append.then(stamp).transpose()?;
-        let began = Instant::now();
+        let (began, written_before) = (Instant::now(), self.written_this_period);
         self.commit(&shared.log, &shared.notifier)?;
         count.into_iter().for_each(|count| counts.synced(count));
         let took = began.elapsed();
         shared.log.sync_durations.observe(took.as_secs_f64());
+        shared.log.sync_delays.note(self.written_this_period - written_before, took);
         self.was_last_write_slow = took >= SLOW_WRITE;
         // This precedes the answers, so that the evidence never certifies a copy that lacks this write.
         let Ok(evidence) = &shared.evidence else { return Ok(()) };

@@ -13,11 +13,10 @@ use tallyport_model::{
 };
 
 use super::Replica;
-use crate::{Config, engine::Engine, listing::Listing};
+use crate::{Config, engine::Engine, limits::unfinished_copy::PAGE_BYTES, listing::Listing};
 
 /// The row in which a split counts the chunks received. It exists until the group becomes a shard.
 const RECEIVED: &[u8] = &[Prefix::Ledger as u8, 33];
-const PAGE_BYTES: usize = 1 << 20;
 
 pub(super) enum Verdict {
     /// The parent has all of the copy's keys, as they are now.

@@ -241,3 +241,37 @@ fn tables_are_written_in_the_format_that_earlier_releases_read() {
     });
     assert_eq!(formats.collect::<BTreeSet<_>>(), [(4, 7)].into());
 }
+
+#[test]
+fn a_dropped_replica_has_no_other_replicas_rows_rewritten() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    fill(&mut harness, 512);
+    delete(&mut harness, 0..10);
+    harness.append(1, Discard::Nothing, Vec::new());
+    harness.checkpoint(1, 1, vec![body([Change::Put { row: &name(0), value: b"1" }])]);
+    flush(&mut harness);
+    let settle = || {
+        let (engine, mut before) = (dir.path().join("engine"), Vec::new());
+        while std::mem::replace(&mut before, listing(&engine)) != before {
+            std::thread::sleep(Duration::from_secs(3));
+        }
+    };
+    // The first removal also merges level 0, whose tables span both replicas.
+    harness.tell(1, DiskOp::Drop);
+    settle();
+    let tables = files(dir.path(), "sst");
+    let names: Vec<_> = (0..10).map(|it| [&[3, 1][..], &name(it)].concat()).collect();
+    change(&mut harness, names.into_iter(), None);
+    // Deletions are counted as they leave the stage.
+    flush(&mut harness);
+    harness.append(2, Discard::Nothing, Vec::new());
+    harness.checkpoint(2, 1, vec![body([Change::Put { row: &name(0), value: b"1" }])]);
+    harness.tell(2, DiskOp::Drop);
+    settle();
+    let now = files(dir.path(), "sst");
+    assert_ne!(now, tables);
+    let written = now.iter().filter(|it| !tables.contains(it));
+    let written: u64 = written.map(|it| fs::metadata(it).unwrap().len()).sum();
+    assert!(written < STORED / 8, "{written} bytes were rewritten");
+}

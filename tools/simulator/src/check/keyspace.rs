@@ -130,8 +130,8 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// If a snapshot includes a later expiry of this key, that had begun when the call was answered. Returns
-    /// its timestamp.
+    /// If a snapshot includes a later expiry of this key, that had begun when the call was answered, and no commit
+    /// between the two used the key. Returns its timestamp.
     pub(super) fn check_expiry_has_begun(
         &self,
         number: usize,
@@ -143,6 +143,18 @@ impl<'a> Replay<'a> {
         let expiry = self.next_expiry(key, moment.at).filter(|_| is_gone);
         let has_begun = expiry.is_none_or(|it| it.sent <= heard);
         ensure!(has_begun, Durable, "call {number} saw {key:?} expire too soon");
+        if let Some(expiry) = expiry {
+            let between = self.events.iter().filter(|it| moment.at < it.at && it.at < expiry.at);
+            let user = between
+                .filter(|event| !event.is_snapshot)
+                .find(|event| event.accesses.iter().any(|(step, _)| step.key == *key));
+            let user = user.map(|event| event.call);
+            ensure!(
+                user.is_none(),
+                Serializable,
+                "call {number} saw {key:?} expire, and missed {user:?}"
+            );
+        }
         Ok(expiry.map(|it| it.at))
     }
 

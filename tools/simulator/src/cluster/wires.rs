@@ -111,6 +111,18 @@ impl Cluster {
         layout.is_some_and(|it| it.neighbours(one.node).any(|node| node == other.node))
     }
 
+    /// The fewest links of the layout by which one machine reaches another, if it does.
+    pub fn distance(&self, from: usize, to: usize) -> Option<u8> {
+        let (mut reached, mut rest) =
+            self.running().into_iter().partition::<Vec<_>, _>(|&it| it == from);
+        (1..=u8::MAX).find(|_| {
+            let is_next =
+                |next: &mut usize| reached.iter().any(|&it| self.are_neighbours(it, *next));
+            reached = rest.extract_if(.., is_next).collect();
+            reached.contains(&to)
+        })
+    }
+
     /// Reads the machine's sockets, and does all that its transport asks.
     pub(super) fn serve_links(&mut self, index: usize) -> Verdict {
         for segment in std::mem::take(&mut self.process(index).wires.unread) {
@@ -132,6 +144,14 @@ impl Cluster {
                 tallyport_model::coverage::reached("links: a frame is relayed");
             }
             let origin = self.homes.get(&frame.route().from.node).copied().unwrap_or(index);
+            if hops > 1 && self.longest_ways.is_some() {
+                // A copy of the sender's disk may have started elsewhere since the sender did.
+                let is_sender = |&it: &usize| self.machines[it].node == frame.route().from.node;
+                let sender = self.running().into_iter().find(is_sender).unwrap_or(origin);
+                let ways = self.longest_ways.get_or_insert_default();
+                let longest = ways.entry((sender, index)).or_default();
+                *longest = hops.max(*longest);
+            }
             self.hand_to_workers(origin, index, frame);
         }
         changes.into_iter().for_each(|change| self.change_links(index, change));

@@ -21,7 +21,7 @@ use crate::{
 
 /// How soon after a link fails every node must serve again.
 const SERVE_WITHIN: Duration = seconds(5);
-/// How soon after a link mends nothing may be relayed any more.
+/// How soon after a link mends nothing may take a longer way than the layout's any more.
 const DIRECT_WITHIN: Duration = seconds(3);
 
 /// Links that carry nothing, each from its first machine to its second.
@@ -76,12 +76,13 @@ impl Run {
     }
 
     /// Writes a key on every shard in one transaction, and reads them back through one of `readers` too,
-    /// which needs the intents to be resolved. Neither gets a second try.
+    /// which needs the intents to be resolved. Neither gets a second try at the default `gc_delay`.
     pub fn expect_service(&mut self, machine: usize, readers: &[usize]) -> Verdict {
         let shards = (0..self.cluster.setup.shards).map(GroupId);
         let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
         let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
-        let answer = self.call(machine, Request::Write { steps, idempotency_key: None })?;
+        let write = Request::Write { steps, idempotency_key: None };
+        let answer = self.call_unless_forgotten(machine, write, GroupId(0))?;
         let committed = matches!(answer, Some(Answer::Final(Outcome::Committed { .. })));
         ensure!(committed, MajorityServes, "a write through m{machine} gets {answer:?}");
         for reader in [machine, self.rng.pick(readers)] {
@@ -115,9 +116,19 @@ impl Run {
         self.cluster.network.cuts.clear();
         self.pass(DIRECT_WITHIN)?;
         let before = self.relayed();
+        self.cluster.longest_ways = Some(Default::default());
         let machine = self.rng.pick(&self.cluster.running());
         self.expect_true_status(machine, &Cuts::new())?;
         self.expect_service(machine, &self.cluster.running())?;
+        for ((a, b), hops) in self.cluster.longest_ways.take().unwrap_or_default() {
+            let least = self.cluster.distance(a, b);
+            ensure!(
+                Some(hops) <= least,
+                Recovers,
+                "m{a} reaches m{b} by {hops} links, and not {least:?}"
+            );
+        }
+        // In a mesh, that goes for the frames that never arrive too.
         let running = self.cluster.running();
         let is_linked =
             |&a: &usize| running.iter().all(|&b| a == b || self.cluster.are_neighbours(a, b));

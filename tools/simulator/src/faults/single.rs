@@ -70,20 +70,45 @@ impl Run {
         self.pass_until(millis(200), |run| run.cluster.trigger.is_none())?;
         self.clients_until = self.cluster.now;
         self.power_off(victim, THROUGHOUT);
+        let died = self.cluster.now;
         self.pass(SETTLE_WITHIN)?;
+        // A living node may still be working through what was pipelined to it, and so begin attempts
+        // after the death. Each of those must be settled as quickly, counted from its first Prepare.
+        let mut later = BTreeSet::new();
         // A shard may be between two leaders at just this moment, so look at each new one too.
         let mut unseen: Vec<_> = (0..self.cluster.setup.shards).map(GroupId).collect();
         for _ in 0..50 {
-            for (shard, (_, LeaderStatus { open_intents, .. })) in self.cluster.leaders() {
-                ensure!(open_intents == 0, SettledInTime, "{shard:?} has {open_intents} intents");
+            for (shard, (machine, _)) in self.cluster.leaders() {
+                for attempt in self.cluster.open_attempts(machine, shard) {
+                    let began = self.cluster.first_prepares.get(&attempt).filter(|&&at| at > died);
+                    ensure!(
+                        began.is_some(),
+                        SettledInTime,
+                        "{shard:?} has an intent of {attempt:?}"
+                    );
+                    later.extend(began.map(|&began| (began, shard, attempt)));
+                }
                 unseen.retain(|&other| other != shard);
             }
             if unseen.is_empty() {
-                return Ok(());
+                break;
             }
             self.pass(millis(10))?;
         }
         ensure!(unseen.is_empty(), MajorityServes, "{unseen:?} have no leader");
+        for (began, shard, attempt) in later {
+            self.pass(began + SETTLE_WITHIN - self.cluster.now)?;
+            let mut open = self
+                .cluster
+                .running()
+                .into_iter()
+                .flat_map(|it| self.cluster.open_attempts(it, shard));
+            ensure!(
+                !open.any(|it| it == attempt),
+                SettledInTime,
+                "{shard:?} has an intent of {attempt:?}"
+            );
+        }
         Ok(())
     }
 
@@ -449,25 +474,36 @@ impl Run {
         self.expect_served(&key, requests, machines)
     }
 
+    /// An anchor that forgets an attempt while its request lives must answer `UNKNOWN`, unless the request
+    /// has an ID by which it can be tried again. If a shrunken `gc_delay` has caused that, and in no other
+    /// case, the write is sent again with an ID on `shard`.
+    pub fn call_unless_forgotten(
+        &mut self,
+        machine: usize,
+        mut request: Request,
+        shard: GroupId,
+    ) -> Result<Option<Answer>, Violation> {
+        let is_hasty = self.cluster.setup.tuning.shard.gc_delay < Tuning::default().shard.gc_delay;
+        let call = self.cluster.request(machine, request.clone());
+        let answer = self.await_answer(call)?;
+        if is_hasty
+            && answer == Some(Answer::Unknown)
+            && self.cluster.forgotten_calls.contains(&call)
+            && let Request::Write { idempotency_key: slot @ None, .. } = &mut request
+        {
+            let id = self.unused_key(shard);
+            *slot = Some(IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
+            return self.call(machine, request);
+        }
+        Ok(answer)
+    }
+
     fn expect_served(&mut self, key: &Blob, requests: [Request; 2], machines: &[usize]) -> Verdict {
         let shard = self.cluster.owner(key);
-        let is_hasty = self.cluster.setup.tuning.shard.gc_delay < Tuning::default().shard.gc_delay;
-        for mut request in requests {
+        for request in requests {
             let machine = self.rng.pick(machines);
             let was_disputed = self.is_expiry_disputed(key, machines);
-            let call = self.cluster.request(machine, request.clone());
-            let mut answer = self.await_answer(call)?;
-            // An anchor that forgets an attempt while its request lives must answer `UNKNOWN`, unless
-            // the request has an ID by which it can be tried again.
-            if is_hasty
-                && answer == Some(Answer::Unknown)
-                && self.cluster.forgotten_calls.contains(&call)
-                && let Request::Write { idempotency_key: slot @ None, .. } = &mut request
-            {
-                let id = self.unused_key(shard);
-                *slot = Some(IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
-                answer = self.call(machine, request)?;
-            }
+            let answer = self.call_unless_forgotten(machine, request, shard)?;
             if answer == Some(Answer::Unavailable)
                 && (was_disputed || self.is_expiry_disputed(key, machines))
             {

@@ -102,6 +102,24 @@ fn a_swamped_node_that_no_window_protects_is_soon_relieved() {
     assert!(served >= 0.97 && refusals <= 0.1, "{served} are served, with {refusals} refusals");
 }
 
+/// The weakest machines are full first, and the requests that wait for them must not take every permit.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_fleet_of_uneven_machines_keeps_its_goodput_and_its_leaders_in_a_surge() {
+    let mut overload = fleet(8, 0.5, 4);
+    overload.clients.are_routes_unknown = true;
+    overload.offer(Load::Routed(12_000.0), seconds(3)).unwrap();
+    let onset = overload.offer(Load::Routed(30_000.0), seconds(2)).unwrap();
+    let surge = overload.offer(Load::Routed(30_000.0), seconds(4)).unwrap();
+    let [first, then] = [&onset, &surge].map(|it| overload.clients.goodput(it));
+    let changes = overload.changes_since(onset.start);
+    let story = format!("{first:.0}/s and then {then:.0}/s, {changes:?}");
+    println!("{story}");
+    assert!(then >= 25_000.0 && changes.0 <= 4, "{story}");
+    overload.offer(Load::Closed(0), seconds(2)).unwrap();
+    overload.serve_players(1000.0);
+}
+
 /// No mailbox shows pressure, as when the cores go to relays and the kernel. Players go to any machine.
 /// Returns the share who are served within a second, six seconds after the trouble.
 fn goodput_holds(rate: f64, trouble: impl FnOnce(&mut OverloadRun, f64)) -> f64 {

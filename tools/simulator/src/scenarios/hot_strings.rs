@@ -136,3 +136,42 @@ fn an_anchors_next_leader_does_not_guess_what_a_delegated_string_holds() {
     }
     crowd.conclude();
 }
+
+/// Whichever key is guarded, its shard keeps its place in the order of locks, and the guard shares the
+/// delegation. A deadlock, or a turn for each guard, would make a surge take far longer.
+#[test]
+fn those_who_guard_a_hot_string_do_not_hold_up_those_who_overwrite_it() {
+    for guarded in 0..3 {
+        let mut crowd = Crowd::new();
+        let guarded = crowd.keys[guarded].clone();
+        let [_, unguarded, mixed] = [0, 0, 4].map(|guarding| {
+            let began = crowd.run.cluster.now;
+            let guards = |caller: usize, key: &Blob| {
+                let steps = vec![guard(key, None, Test::Exists), set(key, None, 8.into())];
+                (caller % 6 == 5 && caller / 6 < guarding && *key == guarded).then_some(steps)
+            };
+            (0..20).for_each(|_| assert_eq!(crowd.surge(guards), CALLERS));
+            crowd.run.cluster.now - began
+        });
+        assert!(mixed < unguarded * 5 / 4, "{mixed:?} against {unguarded:?}");
+        crowd.conclude();
+    }
+}
+
+/// The participants hear late of commits, so what they hold would pass or fail the wrong guards.
+#[test]
+fn a_guard_on_a_delegated_string_sees_the_commit_before_its_own() {
+    let mut crowd = Crowd::new();
+    crowd.run.cluster.network.storm = Some(Storm::of_late(Kind::Resolve, millis(10)));
+    let mut committed = 0;
+    for round in 0..40 {
+        let (first, guarded) = (crowd.serial, crowd.keys[round % 3].clone());
+        committed += crowd.surge(|caller, key| {
+            let test = if caller % 8 == 3 { Test::AtMost(first) } else { Test::Greater(first) };
+            let steps = vec![guard(key, None, test), set(key, None, first.into())];
+            (caller % 4 == 3 && *key == guarded).then_some(steps)
+        });
+    }
+    assert!((40 * 18 + 20..40 * CALLERS - 20).contains(&committed), "{committed}");
+    crowd.conclude();
+}

@@ -45,6 +45,7 @@ impl Cluster {
         let work = || -> Result<()> {
             let mut pool = Pool::new(&cluster, &[kind], threads)?;
             let mut window = Window::new(window_max);
+            let mut served_at = Instant::now();
             while failure.get().is_none() {
                 let now = Instant::now();
                 let room = window.size().saturating_sub(pool.len());
@@ -57,23 +58,26 @@ impl Cluster {
                 if pool.is_empty() {
                     break;
                 }
-                let (mut heard, mut verdict, mut timed_out) = (0, Ok(()), false);
+                let (mut heard, mut verdict, mut unanswered) = (0, Ok(()), Vec::new());
                 pool.turn(None, |request, reply, now| {
-                    heard += 1;
                     window.note_answer(request.deadline - TIMEOUT, request.resends > 0, now);
-                    match reply {
-                        Some(reply) if verdict.is_ok() => verdict = hear(request.purpose, reply),
-                        Some(_) => {}
-                        None => timed_out = true,
+                    let Some(reply) = reply else { return unanswered.push(request) };
+                    (heard, served_at) = (heard + 1, now);
+                    if verdict.is_ok() {
+                        verdict = hear(request.purpose, reply);
                     }
                 })?;
                 verdict?;
+                let now = Instant::now();
+                // A cluster that still serves others is only slow, so one request's bad minute ends nothing.
                 ensure!(
-                    !timed_out,
+                    unanswered.is_empty() || now - served_at < TIMEOUT / 2,
                     "no answer for a minute{}; see what `tallyport status` says",
                     pool.last_error().map(|it| format!(" but \"{it}\"")).unwrap_or_default()
                 );
-                let now = Instant::now();
+                for request in unanswered {
+                    pool.submit(Request { deadline: now + TIMEOUT, ..request }, now);
+                }
                 pool.take_refusal_latencies().for_each(|took| window.note_setback(now - took, now));
                 bar.inc(heard);
             }

@@ -136,3 +136,11 @@ fn equal_reads_count_as_resent_only_if_transactions_come_back_and_once_for_each_
         assert_eq!(turn(&mut node, false, at(5)), started_reads);
     }
 }
+
+#[test]
+fn a_connection_whose_commands_are_all_refused_is_read_again_in_the_same_turn() {
+    let mut node = Node::new(usize::MAX);
+    let (client, value) = (node.connect(), "v".repeat(BUFFER_BYTES / 10));
+    client.peer.send(String::from_iter((0..25).map(|it| format!("ASYNC {it} SET k {value}\r\n"))));
+    assert_eq!((turn(&mut node, true, at(0)), refusals(&client)), (0, 25));
+}

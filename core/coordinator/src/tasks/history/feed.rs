@@ -17,11 +17,9 @@ use super::{HistoryTask, Next, Round};
 use crate::{
     context::TaskContext,
     download::Queries,
+    limits::history_feed::WINDOW_BYTES_PER_NODE,
     mergers::{Merger, Pace, first_share, prompt_round},
 };
-
-/// A window has at most this much for each node that leads a shard, which is far less than fills a link's queue.
-const WINDOW_BYTES_PER_NODE: usize = 3 << 20;
 
 /// A consumer's request, once its start has been made a cursor.
 #[derive(Clone, Copy)]

@@ -3,6 +3,8 @@
 //! Its session names the keys that it is expected to use. Before each attempt one of their shards is made
 //! its *home*, which is that of a hot key if there is any. The script goes there, and the other shards lend.
 //! Whatever cannot be done in this way is answered as outdated, and the session then runs the script.
+//!
+//! A script that has no keys only tells its block the time. It borrows nothing, and follows the anchor in the same way.
 
 use tallyport_model::{
     Blob, GroupId, Instant, Slot, coverage,
@@ -11,12 +13,7 @@ use tallyport_model::{
 };
 
 use super::Write;
-use crate::{context::TaskContext, parts::Parts};
-
-/// The keys that a script finds may change with a hot key, and a session can hold that one still.
-const MAX_DISCOVERIES: u8 = 4;
-/// A key for which so many wait is lent too slowly.
-pub const CROWD: u32 = 4;
+use crate::{context::TaskContext, limits::lending::MAX_DISCOVERIES, parts::Parts};
 
 pub struct Lending {
     /// The request's steps with their [`ScriptOp::Lend`]s, and the place of its script among them.
@@ -31,14 +28,19 @@ pub struct Lending {
 }
 
 impl Lending {
-    /// There is none unless the steps have one script, and offer it loans.
+    /// There is none unless the steps have one script, and offer it loans or leave it no keys.
     #[cold]
     pub fn of(steps: &Steps) -> Option<Box<Lending>> {
         let is_loan = |step: tallyport_model::step::StepRef| {
             // A script is dear to decode, and unlike a loan it is answered.
             !step.answered() && step.is_rare() && step.to_step().loan().is_some()
         };
-        steps.iter().any(is_loan).then_some(())?;
+        let is_keyless = |step: tallyport_model::step::StepRef| {
+            step.is_rare()
+                && !step.writes()
+                && step.to_step().script().is_some_and(|it| it.keys.is_empty())
+        };
+        (steps.iter().any(is_loan) || steps.iter().any(is_keyless)).then_some(())?;
         let mut steps = steps.to_vec();
         steps.retain(|step| !matches!(step.script_op(), Some(ScriptOp::Declare { .. })));
         let script = steps.iter().position(|step| step.script().is_some())?;
@@ -55,7 +57,8 @@ impl Lending {
         let shards =
             Vec::from_iter(self.offers().map(|it| context.routes.slots.owner_of_key(it.0)));
         let count = |shard: &&GroupId| shards.iter().filter(|other| other == shard).count();
-        *shards.iter().rev().max_by_key(count).expect("it offers a loan")
+        let own = || context.routes.slots.owner_of_key(&self.steps[self.script].key);
+        shards.iter().rev().max_by_key(count).copied().unwrap_or_else(own)
     }
 
     /// Whether the script can borrow all of its keys that are not at this home, and should.

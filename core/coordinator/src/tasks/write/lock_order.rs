@@ -16,7 +16,7 @@ use super::{Phase, Write};
 use crate::{
     Tuning,
     context::TaskContext,
-    limits::{MANY_SHARDS, MAX_CLAIM_STEPS, RECEIPT_WEIGHT},
+    limits::{MANY_SHARDS, MAX_CLAIM_STEPS},
     parts::{Part, Parts},
 };
 
@@ -28,21 +28,27 @@ impl Write {
     #[inline]
     pub(super) fn plan_locks(&mut self, context: &TaskContext, now: Instant) -> usize {
         let steps = self.parts.all_steps();
+        // Ordering counters that nobody else wants could move the anchor off the receipt, which adds a round.
+        // mutant: cool_counters_keep_anchor
+        let may_order_counters = self.receipt.is_none() || is_large(context);
         // mutant: hot_keys_plan_locks
-        let may_meet_others = context.hot_keys.may_include_any(steps) || steps.answered() > 0;
+        let may_meet_others =
+            context.hot_keys.may_include_any(steps) || steps.answered() > 0 && may_order_counters;
         let is_planned = self.parts.len() > 1 && (may_meet_others || self.is_contended);
         let contended = is_planned.then(|| self.plan_contended_locks(context, now)).flatten();
         match self.parts.all_steps().has(Traits::SCRIPT) {
-            true => self.anchor_of_script(contended),
-            false => contended.unwrap_or_else(|| self.costliest_part()),
+            true => self.anchor_of_script(contended, &context.tuning),
+            false => contended.unwrap_or_else(|| self.costliest_part(&context.tuning)),
         }
     }
 
     /// A script that borrows keys runs at the anchor. Any other can tell the time there, whatever else is done.
     #[cold]
-    fn anchor_of_script(&self, contended: Option<usize>) -> usize {
+    fn anchor_of_script(&self, contended: Option<usize>, tuning: &Tuning) -> usize {
         let home = self.lending.as_ref().and_then(|lending| self.parts.find(lending.home));
-        home.or(contended).or(self.part_with_scripts()).unwrap_or_else(|| self.costliest_part())
+        home.or(contended)
+            .or(self.part_with_scripts())
+            .unwrap_or_else(|| self.costliest_part(tuning))
     }
 
     #[inline(never)]
@@ -204,25 +210,29 @@ impl Write {
         let (parts, hot_keys, ttl) = (&self.parts, &context.hot_keys, context.tuning.hot_key_ttl);
         let first_with =
             |test: &dyn Fn(StepsRef) -> bool| parts.iter().position(|part| test(parts.steps(part)));
-        // In a large cluster, no one coordinator meets a key often enough to know that it is hot.
-        let is_large = usize::from(context.routes.shards()) >= MANY_SHARDS.get();
         let ordered = (0..parts.len()).filter(|&index| parts[index].is_ordered);
         (ordered.max_by_key(|&index| parts[index].lock_order()))
             .or_else(|| first_with(&|steps| hot_keys.needs_any_exclusively(steps, now, ttl)))
-            .or_else(|| first_with(&|steps| is_large && reads_back_counter(steps)))
+            .or_else(|| first_with(&|steps| is_large(context) && reads_back_counter(steps)))
             // One that only adds to a hot key would keep it from those who need its value.
             .or_else(|| first_with(&|steps| hot_keys.includes_any(steps, now, ttl)))
     }
 
     /// Failing that, the anchor is the part whose intents would cost most to log.
     #[inline]
-    fn costliest_part(&self) -> usize {
+    fn costliest_part(&self, tuning: &Tuning) -> usize {
         let cost = |&(index, part): &(usize, &Part)| {
-            let receipt = if self.receipt == Some(index) { RECEIPT_WEIGHT } else { 0 };
+            let receipt = if self.receipt == Some(index) { tuning.receipt_weight } else { 0 };
             receipt + part.summary.weight as usize
         };
         self.parts.iter().enumerate().max_by_key(cost).expect("a write has a part").0
     }
+}
+
+/// In a large cluster, no one coordinator meets a key often enough to know that it is hot.
+#[inline]
+fn is_large(context: &TaskContext) -> bool {
+    usize::from(context.routes.shards()) >= MANY_SHARDS.get()
 }
 
 /// Whether nothing else is locked until this part has been. See [`rank_of`].
@@ -235,12 +245,15 @@ pub(super) fn is_claim(part: &Part) -> bool {
 /// the winner takes a turn of the hot keys that they share.
 ///
 /// A counter that is read back counts as such a key before it is hot. Attempts that claim nothing lock it
-/// in its shard's place, and each of those could deadlock with a claim that had taken it first.
+/// in its shard's place, and each of those could deadlock with a claim that had taken it first. For the same
+/// reason nobody claims a string that many overwrite without a guard.
 fn rank_of(parts: &Parts, part: &Part, context: &TaskContext, now: Instant) -> LockRank {
     let (steps, TaskContext { hot_keys, tuning, .. }) = (parts.steps(part), context);
     let is_claimed = |step: StepRef| {
         let on_key = || steps.iter().filter(|other| other.has_key_of(step));
         on_key().any(StepRef::is_condition) && on_key().any(StepRef::overwrites)
+            // mutant: no_claim_among_overwriters
+            && !hot_keys.is_overwritten_freely(step.key())
     };
     let is_hot = |step| hot_keys.includes(step, now, tuning.hot_key_ttl);
     let is_claim = steps.len() <= MAX_CLAIM_STEPS

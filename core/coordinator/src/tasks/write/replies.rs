@@ -8,8 +8,10 @@ use tallyport_model::{
     step::{LateWrites, Reason, StepError, Traits},
 };
 
-use super::{Phase, Write, lending, lock_order};
-use crate::{context::TaskContext, progress::Progress, recent_attempts::State};
+use super::{Phase, Write, lock_order};
+use crate::{
+    context::TaskContext, limits::lending::CROWD, progress::Progress, recent_attempts::State,
+};
 
 impl Write {
     /// The part for which a shard speaks. A split may have carried this attempt's intent to a shard that
@@ -204,7 +206,7 @@ impl Write {
         if let ToCoordinator::Waiting { contended, .. } = notice {
             self.meets_only_hot_keys &= contended.is_some();
             self.renew_hot_keys(context, now);
-            if let Some(crowd) = contended.as_ref().filter(|it| it.waiting >= lending::CROWD) {
+            if let Some(crowd) = contended.as_ref().filter(|it| it.waiting >= CROWD) {
                 context.hot_keys.note_crowd(&crowd.key, now + context.tuning.hot_key_ttl);
             }
             let part = &mut self.parts[index];

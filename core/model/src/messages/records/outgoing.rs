@@ -68,12 +68,6 @@ impl Outgoing {
         OpenBatch { bytes: self.0, start }
     }
 
-    /// Adds a record of another buffer, without decoding it.
-    #[inline]
-    pub fn push_record(&mut self, to: Recipient, record: Record) {
-        self.push(to, &record);
-    }
-
     /// Moves all of `other`'s records to the end of these.
     #[inline]
     pub fn append(&mut self, other: &mut Outgoing) {

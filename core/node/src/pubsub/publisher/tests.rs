@@ -1,6 +1,6 @@
 //! One publisher among many nodes, which answer as each test says.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use tallyport_model::{
     pubsub::{Namespace, Topic},

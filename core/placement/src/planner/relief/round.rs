@@ -4,27 +4,21 @@ use std::time::Duration;
 
 use tallyport_model::{GroupId, HashSet, ReplicaId, coverage, event::MoveReason, health::Waits};
 
-use super::{FIRST_HOLD, HOLD_AMONG_MANY, Hold, IDLE_RATE, Relief, WEAK_HOLD};
-use crate::planner::{
-    cluster_load::{ClusterLoad, NodeLoad},
-    liveness::GroupState,
-    map_store::MapStore,
-    moves::{other_failure_domains, prefer_leader, start_move},
-    rebalance::steady_nodes_with_space,
-    room::{Room, Worker, queues},
-    waits::RECENT_REPORTS,
+use super::{Hold, Relief};
+use crate::{
+    limits::{
+        planner_waits::RECENT_REPORTS,
+        relief::{FIRST_HOLD, HOLD_AMONG_MANY, IDLE_RATE, WEAK_HOLD},
+        relief_round::{CROWDED_REPORTS, LEAST_GAIN, MOVES_PER_ROUND, PROVEN_AFTER, SPARE_PERCENT},
+    },
+    planner::{
+        cluster_load::{ClusterLoad, NodeLoad, Worker},
+        liveness::GroupState,
+        map_store::MapStore,
+        moves::{other_failure_domains, prefer_leader, start_move, steady_nodes_with_space},
+        room::{Room, queues},
+    },
 };
-
-/// A move must shorten the waits of one second's requests by this much in all.
-const LEAST_GAIN: Duration = Duration::from_millis(500);
-/// A worker is crowded once it has queued for this many reports. The backlog of a pause is gone sooner.
-const CROWDED_REPORTS: usize = 6;
-/// A worker that would be idle for this much of its time can take a leader, whatever it serves.
-const SPARE_PERCENT: u64 = 20;
-/// A worker that has led the same shards for this long has shown that it can.
-const PROVEN_AFTER: Duration = Duration::from_secs(45);
-/// A node loses no more leaders than this in one round.
-const MOVES_PER_ROUND: usize = 2;
 
 /// A shard that could leave a worker, and how long its requests wait there.
 #[derive(Clone, Copy)]

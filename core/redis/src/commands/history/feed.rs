@@ -6,58 +6,22 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Instant,
-    history::{
-        Cursor, FeedPage, HistoryAnswer, HistoryRequest, Partition, Position, Start, Transaction,
-    },
-    request::{Answer, Request},
+    history::{Cursor, HistoryAnswer, Partition, Start},
+    request::Answer,
     step::UnixMillis,
 };
 
 use super::BAD_CURSOR;
 use crate::{
-    api::Call,
-    client::{Awaited, Client},
-    error::{Result, SYNTAX},
+    client::{
+        Awaited, Client,
+        consumer::{Consumer, State},
+    },
+    error::{Result, SYNTAX, UNBLOCKED},
     glob::Pattern,
     limits::MAX_FEED_PATTERNS,
     resp::{Arguments, integer},
-    session::blocked::UNBLOCKED,
 };
-
-/// The pause between two looks is this fraction of the wait so far, up to the longest.
-const PAUSE_DIVISOR: u32 = 8;
-const LONGEST_PAUSE: Duration = Duration::from_millis(50);
-/// It is at least this long for each consumer that waits on the node, since a look asks every shard.
-const PAUSE_PER_CONSUMER: Duration = Duration::from_millis(5);
-/// With more shards than this, that grows in proportion.
-const FEW_SHARDS: u32 = 100;
-
-/// A `CHANGES` that is unanswered.
-pub struct Consumer {
-    partition: Partition,
-    patterns: Vec<Pattern>,
-    pattern_bytes: usize,
-    /// Set while it may ask for another page.
-    timeout: Option<Duration>,
-    /// The latest page, if one has come with nothing to show.
-    empty_page: Option<FeedPage>,
-    /// It does not pause until it has come this far.
-    goal: Option<Position>,
-    /// Whether its reply is to have a head.
-    wants_head: bool,
-    since: Option<Instant>,
-    state: State,
-    is_unblocked_with_error: bool,
-}
-
-#[derive(Clone, Copy)]
-enum State {
-    Looking,
-    Behind,
-    CaughtUp,
-    Asleep { until: Instant },
-}
 
 pub fn changes(client: &mut Client, arguments: Arguments) -> Result {
     let (mut start, mut partition, mut patterns, mut timeout) =
@@ -124,30 +88,6 @@ pub fn parse_partition(index: &[u8], count: &[u8]) -> Result<Partition> {
 }
 
 impl Consumer {
-    fn request(&self, start: Start) -> Request {
-        Request::History(Box::new(HistoryRequest::Changes(start, self.partition)))
-    }
-
-    fn wants(&self, transaction: &Transaction) -> bool {
-        let matches =
-            |it: &Pattern| transaction.keys.iter().any(|changed| it.matches(&changed.key));
-        transaction.is_visible() && (self.patterns.is_empty() || self.patterns.iter().any(matches))
-    }
-
-    pub fn memory(&self) -> usize {
-        size_of::<Consumer>() + self.pattern_bytes
-    }
-
-    pub fn has_found_nothing(&self) -> bool {
-        self.empty_page.is_some()
-    }
-
-    /// Makes its next answer its last, and says whether it would have waited.
-    pub fn unblock(&mut self, with_error: bool) -> bool {
-        self.is_unblocked_with_error |= with_error && self.timeout.is_some();
-        self.timeout.take().is_some()
-    }
-
     /// Replies, or leaves the client waiting.
     pub fn resume(mut self: Box<Self>, client: &mut Client, mut answer: Answer) -> Result {
         if self.is_unblocked_with_error {
@@ -177,35 +117,5 @@ impl Consumer {
             answer = Answer::History(Box::new(HistoryAnswer::Changes(page)));
         }
         super::reply(client, None, answer)
-    }
-
-    /// Asks for the next page if that is due, and otherwise returns when it will be. `consumers` are
-    /// waiting on this node.
-    pub fn review(
-        &mut self,
-        call: &mut Option<Call>,
-        consumers: usize,
-        now: Instant,
-    ) -> Option<Instant> {
-        let &FeedPage { next: cursor, shards, .. } = self.empty_page.as_ref()?;
-        let least = PAUSE_PER_CONSUMER * u32::from(shards).max(FEW_SHARDS) / FEW_SHARDS;
-        let waited = now - *self.since.get_or_insert(now);
-        self.timeout.take_if(|timeout| *timeout <= waited);
-        let left = self.timeout.map_or(Duration::ZERO, |timeout| timeout - waited);
-        let pause = (waited / PAUSE_DIVISOR).min(LONGEST_PAUSE);
-        let until = match self.state {
-            State::Looking => return None,
-            State::Behind => now,
-            State::CaughtUp => now + pause.max(least * consumers as u32).min(left),
-            State::Asleep { until } => until,
-        };
-        if now < until && !left.is_zero() {
-            self.state = State::Asleep { until };
-            return Some(until);
-        }
-        self.state = State::Looking;
-        let start = if self.goal.is_some() { Start::Onward } else { Start::After };
-        *call = Some(Call::Request(self.request(start(cursor))));
-        None
     }
 }

@@ -12,12 +12,12 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use crate::{reply::outcome, resp::Source};
+use crate::{
+    limits::history_json::{LONG_BYTES, LONG_LINE_BYTES},
+    reply::outcome,
+    resp::Source,
+};
 
-/// A value of this size is written in base64 if it has many control characters.
-const LONG_BYTES: usize = 1024;
-/// In a longer line, so is any value that escaping would make longer than base64 does.
-pub const LONG_LINE_BYTES: usize = 2 << 20;
 /// JavaScript and jq round a number that is larger, so such an amount is written as a string.
 const MAX_EXACT: u128 = 1 << 53;
 

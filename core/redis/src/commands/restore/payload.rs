@@ -12,11 +12,8 @@ use super::packed::{self, BAD_FORMAT, Input, Unpack};
 use crate::{
     commands::sets,
     error::{Error, Limit, Result},
-    limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES},
+    limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, payload::ITEM_BYTES},
 };
-
-/// An item is charged for so much besides its bytes, which is about what frames an argument.
-const ITEM_BYTES: usize = 8;
 
 #[derive(Debug, PartialEq)]
 pub enum Value {

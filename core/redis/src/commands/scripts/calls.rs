@@ -24,20 +24,23 @@ use crate::{
     client::multi::is_scripting,
     commands::{
         command::{Keys, Run},
-        listing_guard, pubsub,
         table::TABLE,
     },
-    error::{Error, Limit, NO_AGREED_TIME, NO_ID, Result},
-    limits::MAX_VALUE_BYTES,
-    plan::{Compile, Plan, read_phase::ReadPhase, seed::Seed},
+    error::{Error, Limit, NO_AGREED_TIME, NO_ID, Result, is_listing_refusal},
+    limits::{
+        MAX_VALUE_BYTES,
+        scripts_calls::{BYTES_PER_UNIT, WORK_PER_CALL, WORK_PER_STEP},
+    },
+    plan::{
+        Compile, Plan,
+        publications::{published_in, topic},
+        read_phase::ReadPhase,
+        seed::Seed,
+    },
     reply::{self, ReplyFormat},
     resp::{Arguments, Protocol, Replies},
 };
 
-/// What a command costs its script. A step is tried, and then planned, locked, run and logged.
-const WORK_PER_CALL: usize = 60;
-const WORK_PER_STEP: usize = 60;
-const BYTES_PER_UNIT: usize = 16;
 const READ_ONLY: &str = "ERR Write commands are not allowed from read-only scripts.";
 
 /// The [`Evaluator`](tallyport_model::step::Evaluator) for a shard's leader. One that cannot tell the time
@@ -102,7 +105,7 @@ pub fn expand(
     if let Some(Err(denial)) = rights.as_ref().map(|rights| rights.screen(declared)) {
         return (Expansion { steps: Vec::new(), end: forbidden(denial) }, SideEffects::default());
     }
-    let (steps, end) = (Vec::with_capacity(16), None);
+    let (steps, end) = (Vec::with_capacity(32), None);
     let mut calls = Calls {
         script,
         position,
@@ -112,6 +115,7 @@ pub fn expand(
         rights,
         read_ahead: ReadAhead::default(),
         steps,
+        spare: Default::default(),
         end,
         has_replied: false,
         count: 0,
@@ -175,6 +179,8 @@ struct Calls<'a, 'b> {
     rights: Option<Rights>,
     read_ahead: ReadAhead,
     steps: Vec<Step>,
+    /// What the last call was compiled with, which is kept for its memory.
+    spare: (Option<Box<ReadPhase>>, Vec<Step>),
     /// Set by a call that the script cannot go on from.
     end: Option<ScriptEnd>,
     /// Whether a call that is not blind has had any reply but a denial.
@@ -225,8 +231,7 @@ impl Calls<'_, '_> {
         let words = Arguments::new(call.bytes, call.spans);
         let (compile, keys) = self.resolve(words)?;
         if keys == Keys::None
-            && let Some(namespace) =
-                TABLE.find(&words[0]).and_then(|(_, it)| pubsub::published_in(it.name))
+            && let Some(namespace) = TABLE.find(&words[0]).and_then(|(_, it)| published_in(it.name))
         {
             replies.integer(self.publish(namespace, words.skip(1), call.is_blind)?);
             return Ok(());
@@ -271,7 +276,7 @@ impl Calls<'_, '_> {
         if self.script.writes == Writes::ReadOnly {
             return Err(READ_ONLY.into());
         }
-        let channel = pubsub::topic(namespace, &arguments[0])?;
+        let channel = topic(namespace, &arguments[0])?;
         let message = PubSubOp::Publish(channel.clone(), arguments[1].into());
         self.rights.iter().try_for_each(|rights| rights.may_do(&message))?;
         let count = self
@@ -320,8 +325,10 @@ impl Calls<'_, '_> {
     ) -> Result<(ReplyFormat, Vec<Step>)> {
         let Script { wall, agreed, seed, .. } = *self.script;
         let moment = Moment { now: Instant(0), wall, told: wall, agreed, serial: 0 };
-        let mut read_phase =
-            Box::new(ReadPhase::new(moment, Seed(seed).nth(self.count), true, true));
+        let fresh = || ReadPhase::new(moment, Seed(seed).nth(self.count), true, true);
+        let (mut spare, steps) = std::mem::take(&mut self.spare);
+        spare.iter_mut().for_each(|spare| **spare = fresh());
+        let mut read_phase = spare.unwrap_or_else(|| Box::new(fresh()));
         read_phase.refuses_listings = self.surroundings.refuses_listings;
         // A listing must know of the keys that the script and its block have written.
         if keys == Keys::None && !self.surroundings.key_scans.is_empty() {
@@ -331,12 +338,13 @@ impl Calls<'_, '_> {
             read_phase.written_earlier = of_block.iter().chain(own).cloned().collect();
         }
         let read_phase = Some(read_phase);
-        let mut plan = Plan { position: self.position, read_phase, ..Plan::default() };
+        let mut plan = Plan { position: self.position, read_phase, steps, ..Plan::default() };
         loop {
             match compile(arguments, &mut plan) {
                 Ok(reply_format) => {
                     self.side_effects.has_told_time |=
-                        plan.read_phase.is_some_and(|it| it.has_told_time);
+                        plan.read_phase.as_ref().is_some_and(|it| it.has_told_time);
+                    self.spare.0 = plan.read_phase;
                     plan.steps.retain(|step| !matches!(step.op, Op::Unchanged { .. }));
                     return Ok((reply_format, plan.steps));
                 }
@@ -344,7 +352,7 @@ impl Calls<'_, '_> {
                 Err(error) if error == NO_AGREED_TIME.into() => {
                     return Err(self.stop(ScriptEnd::NeedsTime));
                 }
-                Err(Error::Reply(text)) if listing_guard::is_refusal(&text) => {
+                Err(Error::Reply(text)) if is_listing_refusal(&text) => {
                     return Err(self.stop(ScriptEnd::Forbidden(text.into())));
                 }
                 Err(error) => return Err(error),
@@ -380,7 +388,7 @@ impl Calls<'_, '_> {
     /// unless the call is blind. `error_for` says what a step's failure means, if it ends the command.
     fn take(
         &mut self,
-        steps: Vec<Step>,
+        mut steps: Vec<Step>,
         is_blind: bool,
         error_for: impl Fn(Reason) -> Option<Error>,
     ) -> Result<Option<Vec<Output>>> {
@@ -389,7 +397,7 @@ impl Calls<'_, '_> {
             steps.iter().try_for_each(|step| rights.may_take(step))?;
         }
         let (mut outputs, mut has_written, mut is_waiting) = (Vec::new(), false, false);
-        for step in steps {
+        for step in steps.drain(..) {
             let output = (self.try_step)(&step);
             self.work += output.as_ref().map_or(0, Output::size) / BYTES_PER_UNIT;
             let (answered, writes) = (step.answered, step.op.writes());
@@ -405,8 +413,9 @@ impl Calls<'_, '_> {
                 Some(error) => return Err(error),
                 None => has_written |= writes,
             }
-            outputs.extend(output.filter(|_| answered));
+            outputs.extend(output.filter(|_| answered && !is_blind));
         }
+        self.spare.1 = steps;
         if is_waiting {
             Err(self.stop(ScriptEnd::Waiting))
         } else {

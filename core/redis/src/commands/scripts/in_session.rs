@@ -3,30 +3,26 @@
 //! Its steps then go as one transaction, each with a check that it still gives what the script saw. So
 //! the script conflicts only with a write that would have changed a reply that it looked at.
 
-use std::{cell::LazyCell, time::Duration};
+use std::cell::LazyCell;
 
 use tallyport_model::{
     Blob, HashSet, ScriptPace, coverage,
     request::Request,
-    step::{
-        Expansion, MAX_SCRIPT_WORK, Op, SHORT_SCRIPT_WORK, Script, ScriptEnd, ScriptOp, Step, weigh,
-    },
+    step::{Expansion, MAX_SCRIPT_WORK, Op, Script, ScriptEnd, ScriptOp, Step, weigh},
 };
 
 use super::calls::{self, Surroundings, scan_ahead};
 use crate::{
     acl::Rights,
     error::{Error, NO_AGREED_TIME, Result, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN},
+    limits::in_session::MAX_PACED,
     plan::{
         Plan,
         read_phase::ReadPhase,
-        scripts::{Purpose, Setting},
+        scripts::{Ended, Purpose, Setting},
     },
     reply::ReplyFormat,
 };
-
-/// A worker adds half as much again for its shards, so a try that needs more could never end in time.
-const MAX_PACED: Duration = Duration::from_millis(1500);
 
 pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     // The `TXN` will fail, and without the failed script's writes this one might fail for no true reason.
@@ -36,14 +32,17 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         return end_with(ScriptOp::Reply("_\r\n".into()), script, plan);
     }
     let position = plan.position;
+    if let Some(ended) = plan.scripts()?.snapshots.get(&position).and_then(|it| it.ended.clone()) {
+        return add_to_txn(ended, script, plan);
+    }
     let is_listing =
         plan.scripts()?.snapshots.get(&position).is_some_and(|it| !it.key_scans.is_empty());
     let written_keys = if is_listing { plan.written_keys() } else { Vec::new() };
     let ReadPhase { scripts, publications, has_told_time, refuses_listings, .. } =
         plan.read_phase.as_deref_mut().ok_or(Error::Deferred)?;
     let scripts = scripts.as_deref_mut().ok_or(Error::Deferred)?;
-    if scripts.allowance > SHORT_SCRIPT_WORK && !scripts.has_time {
-        return ask_for_time(scripts.allowance, plan);
+    if let Some(work) = scripts.time_needed_by(position) {
+        return ask_for_time(work, plan);
     }
     coverage::reached("a script runs in its session");
     let (granted, is_all) = scripts.grant_work(position);
@@ -121,8 +120,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         }
         _ if snapshot.is_stale && !snapshot.seen.is_empty() => read(tried, plan),
         ScriptEnd::OutOfWork(_) | ScriptEnd::TooSlow if may_do_better => {
-            scripts.allowance = MAX_SCRIPT_WORK.min(4 * allowance);
-            ask_for_time(scripts.allowance, plan)
+            ask_for_time(scripts.raise_allowance(position), plan)
         }
         ScriptEnd::Waiting => read(tried, plan),
         // A call that the script did not wait for may have failed first.
@@ -157,18 +155,28 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
                 let Setting { policy, slots, .. } = &scripts.setting;
                 policy.scripts.habits().learn(script, &steps, snapshot, slots);
             }
+            if scripts.setting.is_txn {
+                let ended = Ended { steps, messages: side_effects.messages, reply };
+                snapshot.ended = Some(ended.clone());
+                return add_to_txn(ended, script, plan);
+            }
             publications.messages.extend(side_effects.messages);
-            let is_txn = scripts.setting.is_txn;
             if shares_commit || steps.iter().any(|step| step.op.writes()) {
                 add_steps(steps, &reply, plan)?;
             }
-            if is_txn {
-                end_with(ScriptOp::Reply(reply), script, plan)
-            } else {
-                Ok(ReplyFormat::Script(reply))
-            }
+            Ok(ReplyFormat::Script(reply))
         }
     }
+}
+
+fn add_to_txn(
+    Ended { steps, messages, reply }: Ended,
+    script: &Script,
+    plan: &mut Plan,
+) -> Result<ReplyFormat> {
+    plan.read_phase.as_mut().ok_or(Error::Deferred)?.publications.messages.extend(messages);
+    add_steps(steps, &reply, plan)?;
+    end_with(ScriptOp::Reply(reply), script, plan)
 }
 
 fn add_steps(mut steps: Vec<Step>, ending: &[u8], plan: &mut Plan) -> Result {

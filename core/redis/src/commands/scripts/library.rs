@@ -7,8 +7,6 @@
 //! An outcome cannot be deleted. So IDs hold a *generation*, and `SCRIPT FLUSH` begins the next one. A node
 //! looks for that only when it lacks a script, so a script that it knows depends on no further shard.
 
-use std::time::Duration;
-
 use tallyport_model::{
     Blob, Instant,
     request::{IdempotencyKey, Request},
@@ -17,7 +15,7 @@ use tallyport_model::{
 
 use crate::{
     error::Result,
-    limits::MAX_ID_BYTES,
+    limits::{MAX_ID_BYTES, library::STORE_AGAIN_AFTER},
     plan::{Plan, scripts::Purpose},
     resp::Arguments,
     script_cache::{Cached, Sha, parse_sha, sha_of},
@@ -25,8 +23,6 @@ use crate::{
 
 /// The name under which each generation but the first is begun.
 const GENERATIONS: &[u8] = b"scripts";
-/// After a script could not be stored, its `EVAL`s do not wait for the library for so long.
-const STORE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Finds a script to run. If the latest generation cannot be learnt, one of the latest known will do, so
 /// that no one shard is needed by all scripts.

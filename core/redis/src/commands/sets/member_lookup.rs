@@ -10,13 +10,16 @@ use tallyport_model::{
     step::{Op, Output, ReadOp},
 };
 
-use crate::{error::Result, limits::MAX_REQUEST_BYTES, plan::Plan, reply::SetOp, resp::Arguments};
-
-/// Looking one member up costs about as much as reading this many in a row.
-const MEMBERS_PER_LOOKUP: usize = 8;
-const MAX_LOOKUPS: usize = 20_000;
-/// After the base has gained members this often, the sets are read whole.
-const MAX_TRIES: usize = 4;
+use crate::{
+    error::Result,
+    limits::{
+        MAX_REQUEST_BYTES,
+        member_lookup::{MAX_LOOKUPS, MAX_TRIES, MEMBERS_PER_LOOKUP},
+    },
+    plan::Plan,
+    reply::SetOp,
+    resp::Arguments,
+};
 
 /// The result's members, unless the sets had better be read whole.
 pub fn combine(operation: SetOp, keys: Arguments, plan: &mut Plan) -> Result<Option<Vec<Blob>>> {

@@ -16,17 +16,14 @@ use tallyport_model::{
 use super::replace;
 use crate::{
     error::{Result, SYNTAX},
-    limits::MAX_REQUEST_BYTES,
+    limits::{
+        MAX_REQUEST_BYTES,
+        combining::{LARGE_BYTES, LARGE_RATIO, MAX_TRIES},
+    },
     plan::Plan,
     reply::{self, Aggregate, Combination, ReplyFormat, SetOp, Shape, SortedSetReply},
     resp::{Arguments, integer, natural},
 };
-
-/// A set is large if it takes more than so many bytes, and so many times those of the base.
-const LARGE_BYTES: i64 = 16 << 10;
-const LARGE_RATIO: i64 = 16;
-/// After the base has gained members this often, the sets are read whole.
-const MAX_TRIES: usize = 4;
 
 /// What is done with the result.
 #[derive(Clone, Copy, PartialEq, Eq)]

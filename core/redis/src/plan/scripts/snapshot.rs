@@ -7,11 +7,11 @@
 use tallyport_model::{
     Blob, HashMap, Timestamp,
     key_scan::{KeyScan, Scope},
+    pubsub::PubSubOp,
     step::{MAX_LOANS, Op, Output, Reason, Step, weigh},
 };
 
-/// A script whose way keeps changing with its keys reserves them after so many wasted reads.
-const MAX_SETBACKS: usize = 3;
+use crate::limits::snapshot::MAX_SETBACKS;
 
 /// A key, or one field of it.
 pub type Place = (Blob, Option<Blob>);
@@ -46,6 +46,16 @@ pub struct Snapshot {
     pub suspects_blind_calls: bool,
     /// Whether the audit log has been told that it was denied a call.
     pub has_been_denied: bool,
+    pub ended: Option<Ended>,
+}
+
+/// What a script of a `TXN` came to. A `TXN` is compiled from its first clause after each answer, and its
+/// scripts that have ended do not run again.
+#[derive(Clone)]
+pub struct Ended {
+    pub steps: Vec<Step>,
+    pub messages: Vec<PubSubOp>,
+    pub reply: Blob,
 }
 
 struct Reading {
@@ -113,7 +123,14 @@ impl Snapshot {
     }
 
     pub fn memory(&self) -> usize {
-        self.bytes + self.key_scans.iter().map(|(_, it)| size_of_val(&*it.names)).sum::<usize>()
+        let ended = self.ended.as_ref().map_or(0, |it| {
+            weigh(&it.steps)
+                + it.reply.len()
+                + it.messages.iter().map(PubSubOp::size).sum::<usize>()
+        });
+        self.bytes
+            + ended
+            + self.key_scans.iter().map(|(_, it)| size_of_val(&*it.names)).sum::<usize>()
     }
 
     pub fn expire(&mut self) {

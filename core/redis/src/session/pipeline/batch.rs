@@ -24,40 +24,26 @@
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
-    time::Duration,
 };
 
 use tallyport_model::{
-    Blob, HashMap, Instant, SlotMap, Threshold, coverage,
+    Blob, HashMap, Instant, SlotMap, coverage,
     request::{Answer, Outcome, Request, Snapshot, Ties},
     step::{Op, Outputs, OutputsRef, Reason, StepRef, Steps, StepsRef, Traits},
 };
 
-use super::{
-    Entry, Pipeline, Source,
-    span_width::{MIN_ROUNDS_APART, SpanWidth},
-};
+use super::{Entry, Pipeline, Source, span_width::SpanWidth};
 use crate::{
     api::{Response, Sequence},
     client::{Awaited, Client},
     limits::{
-        BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_COMPARISONS, PIPELINE_WIDTH,
-        PROMPT_RUN,
+        BUFFER_BYTES, LONG_BACKLOG_BYTES, MAX_COMPARISONS, PIPELINE_WIDTH, PROMPT_RUN,
+        pipeline_batch::{MAX_FAILING_KEYS, MAX_QUEUED_APART, MAX_SPANNING_BYTES, MAX_WAIT_APART},
+        span_width::MIN_ROUNDS_APART,
     },
     plan::lifetimes,
     reply::{ReplyFormat, outcome::reply_from_first},
 };
-
-/// How many failing keys a connection remembers. The one that failed longest ago is forgotten first.
-const MAX_FAILING_KEYS: usize = 16;
-/// A long pipeline is pressed once one of its commands has waited this long, or this
-/// long after it first filled the queue.
-const MAX_WAIT_APART: Duration = Duration::from_millis(500);
-/// A batch that spans shards takes a third round, so it must carry more to finish its pipeline as soon.
-/// Any more would make it a large write.
-const MAX_SPANNING_BYTES: usize = 2 * BUFFER_BYTES;
-/// A pipeline with more commands queued than this is pressed at once.
-const MAX_QUEUED_APART: Threshold = Threshold::new(BULK_LOAD_DEPTH, 1);
 
 pub struct Batching {
     /// Which shard owns which slots.

@@ -16,9 +16,6 @@ use crate::{
     reply::ReplyFormat,
 };
 
-/// A request with more steps than this is kept as it is, and not copied.
-pub const MAX_QUEUED_STEP_BYTES: usize = 8 << 10;
-
 /// What a session knows of a command that has just been compiled.
 #[derive(Clone, Copy, Default)]
 pub struct Source {

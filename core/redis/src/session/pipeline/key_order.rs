@@ -11,10 +11,7 @@ use std::{collections::VecDeque, hash::BuildHasher};
 use smallvec::SmallVec;
 use tallyport_model::{HashMap, ProcessSeed};
 
-use crate::api::Sequence;
-
-/// An empty pipeline keeps room for so many commands.
-pub const IDLE_CAPACITY: usize = 32;
+use crate::{api::Sequence, limits::key_order::IDLE_CAPACITY};
 
 #[derive(Default)]
 pub struct KeyOrder {

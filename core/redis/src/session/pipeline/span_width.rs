@@ -4,16 +4,10 @@
 //! square of their widths, and batches that meet run one after another. So the width shrinks whenever a
 //! batch has waited for a lock, and otherwise grows, until about one batch in five waits.
 
-use crate::limits::PIPELINE_WIDTH;
-
-/// Writes that would take fewer rounds than this, shard by shard, gain nothing by spanning shards.
-pub const MIN_ROUNDS_APART: usize = 4;
-const GROWTH: f32 = 1.1;
-const SHRINKAGE: f32 = 0.7;
-/// When even the narrowest batch has waited, the width falls to this, some fifty batches short of another try.
-/// Each try that fails squares it, which about doubles that pause, up to some 900 batches.
-const FIRST_FLOOR: f32 = 1.0 / 32.0;
-const LAST_FLOOR: f32 = 1e-36;
+use crate::limits::{
+    PIPELINE_WIDTH,
+    span_width::{FIRST_FLOOR, GROWTH, LAST_FLOOR, MIN_ROUNDS_APART, SHRINKAGE},
+};
 
 pub struct SpanWidth {
     limit: f32,

@@ -10,7 +10,7 @@ mod edits;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    SlotRange, Threshold,
+    SlotRange,
     collections::{Access, CollectionKind, tail::Turn},
     cpu_cost::CpuCost,
     step::{
@@ -23,8 +23,9 @@ pub use self::edits::Exit;
 use super::{Spent, load, need::Need};
 use crate::{
     Engine,
-    history::{Effects, Writes},
+    eval::plan::writes::{Effects, Writes},
     ids::KeyId,
+    limits::plan_draft::{MAX_BYTES, MAX_LOADS, MAX_STEPS, SPARE_KEYS},
     locks::{LockRequest, LockTable, Members, add_requests},
     mvcc::{
         cache::Cache,
@@ -33,17 +34,8 @@ use crate::{
     },
 };
 
-/// A step's key has its place in one byte.
-const MAX_STEPS: Threshold = Threshold::new(255, 2);
-/// The most that the steps may take, go through or return, and about the most that they may log.
-const MAX_BYTES: usize = 64 << 10;
 /// These need the leader's attention before they run.
 const UNUSUAL: Traits = Traits::KEYSPACE.with(Traits::SCRIPT).with(Traits::RESERVE);
-/// The buffers keep room for so many keys.
-const SPARE_KEYS: usize = 32;
-
-/// A step is run again so many times with the rows that it lacked, if the engine has those at hand.
-const MAX_LOADS: usize = 8;
 
 /// Tells how a request's commit stands to the others on a key.
 pub type Turns<'a> = &'a dyn Fn((KeyId, &Key)) -> Turn;

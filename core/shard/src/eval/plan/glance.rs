@@ -1,7 +1,6 @@
 //! Running a simple read that is not basic on a bare key, with no plan and with little work.
 
 use tallyport_model::{
-    Threshold,
     collections::{MAX_ROWS, sorted_set::MAX_LISTED},
     cpu_cost::CpuCost,
     step::{Output, Reason, Step},
@@ -9,13 +8,10 @@ use tallyport_model::{
 
 use super::{Spent, need::Need};
 use crate::{
-    cost::MAX_OUTPUT_BYTES,
     ids::KeyId,
+    limits::{cost::MAX_OUTPUT_BYTES, glance::MAX_GLANCED_ROWS},
     mvcc::{cache::Cache, overlay::Overlay},
 };
-
-/// A step gives up once it has gone through so many ordered rows, so that little is wasted.
-const MAX_GLANCED_ROWS: Threshold = Threshold::new(1024, 6);
 
 /// The step's output on the key's newest value. There is none unless all that it needs is in memory and
 /// takes about `room` bytes at most. A plan must then run it, which knows how to load and to make room.

@@ -8,29 +8,35 @@ use std::collections::BTreeSet;
 
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    HashSet, Threshold,
-    rows::Range,
+    HashSet,
     step::{MAX_VALUE_BYTES, MAX_WRITE_REPLY_BYTES, Op, Step},
 };
 
 use super::{
-    MAX_STEPS, Plan, Spent,
+    Plan, Spent,
     memo::Memo,
-    need::{self, COPIES_OF_AN_EDIT, Need},
+    need::{self, Need},
 };
 use crate::{
     Engine,
-    cost::MAX_OUTPUT_BYTES,
-    eval::{
-        edit::{self, MAX_SLICE_BYTES},
-        ordered::MAX_LACKED_ROWS,
-        probe,
-        sample::{Draws, MAX_DRAWN},
-    },
+    eval::{edit, probe, sample::Draws},
     ids::KeyId,
+    limits::{
+        cost::MAX_OUTPUT_BYTES,
+        eval_edit::MAX_SLICE_BYTES,
+        eval_plan::MAX_STEPS,
+        fields::MAX_PACKED_FIELDS,
+        ordered::MAX_LACKED_ROWS,
+        plan_load::{
+            BULK_DELETION_BYTES, LARGE_READ_BYTES, LOAD_BATCH_BYTES, LOAD_BATCH_ROWS,
+            MAX_WHOLE_LOAD_BYTES, MAX_WHOLE_LOAD_FIELDS, MEMORY_PER_REPLY_BYTE, ROOM_PER_OUTPUT,
+        },
+        plan_need::COPIES_OF_AN_EDIT,
+        sample::MAX_DRAWN,
+    },
     mvcc::{
         cache::{BlockedRequest, Cache},
-        fields::{MAX_PACKED_BYTES, MAX_PACKED_FIELDS, Name},
+        fields::{MAX_PACKED_BYTES, Name},
         header::Value,
         key::{Key, Part},
     },
@@ -38,16 +44,6 @@ use crate::{
     row_keys::{self, FieldKey},
     wait::Wait,
 };
-
-/// A load batch ends with this many loads, or when they might return this many bytes.
-const LOAD_BATCH_ROWS: Threshold = Threshold::new(1024, 4);
-const LOAD_BATCH_BYTES: usize = 16 << 20;
-/// A request whose deletions would take more memory than this deletes in bulk.
-const BULK_DELETION_BYTES: Threshold = Threshold::new(8 << 20, 500);
-/// See [`Demand::room`].
-const MEMORY_PER_REPLY_BYTE: usize = 4;
-const ROOM_PER_OUTPUT: usize = 32;
-const LARGE_READ_BYTES: Threshold = Threshold::new(1 << 20, 200);
 
 /// What a plan is loaded for, which sets its limits.
 #[derive(Clone, Copy)]
@@ -497,16 +493,27 @@ pub fn load_field_at_once(
     engine: &mut Engine,
 ) -> Option<usize> {
     let Need::Field(name) = need else { return None };
-    cache.load_at_once(id, &Part::Field(FieldKey::of(name.into())), engine)?;
+    // The engine reads all of a small hash to find one field, and the next request will want another.
+    let part = match is_tiny_hash(&cache[id].value) && !cache.is_huge(id) {
+        true => Part::AllFields,
+        false => Part::Field(FieldKey::of(name.into())),
+    };
+    cache.load_at_once(id, &part, engine)?;
     Some(cache[id].fields.get_named(Name::of(name)).map_or(0, <[u8]>::len))
 }
 
 /// Whether the key is a hash that is deleted by one change, without its fields being loaded.
 #[inline]
 pub fn is_deleted_whole(id: KeyId, in_bulk: bool, cache: &Cache) -> bool {
-    let Value::Hash { fields, bytes } = cache[id].value else { return false };
-    let is_tiny = fields as usize <= MAX_PACKED_FIELDS.get() && bytes as usize <= MAX_PACKED_BYTES;
-    cache.is_huge(id) || in_bulk && !is_tiny
+    let value = &cache[id].value;
+    cache.is_huge(id) || in_bulk && matches!(value, Value::Hash { .. }) && !is_tiny_hash(value)
+}
+
+/// Whether it is a hash that fits in one buffer.
+#[inline]
+fn is_tiny_hash(value: &Value) -> bool {
+    let &Value::Hash { fields, bytes } = value else { return false };
+    fields as usize <= MAX_PACKED_FIELDS.get() && bytes as usize <= MAX_PACKED_BYTES
 }
 
 /// Whether the steps that draw from the key find out for themselves which rows they need.
@@ -577,11 +584,6 @@ pub(super) fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) 
     (!key.has(&part)).then_some(part)
 }
 
-/// A large collection is loaded in one piece too, if its rows would have no more bytes than a page.
-const MAX_WHOLE_LOAD_BYTES: Threshold = Threshold::new(Range::MAX_BYTES, 0);
-/// So many packed fields take a worker less time than a page of rows does.
-const MAX_WHOLE_LOAD_FIELDS: usize = 16_384;
-
 #[inline]
 fn rest_of_hash(id: KeyId, cache: &Cache) -> Part {
     let key = &cache[id];
@@ -635,6 +637,38 @@ fn most_bytes(part: &Part, key: &Key) -> usize {
         Part::Field(_) | Part::Page { .. } => key.value.bytes().min(MAX_VALUE_BYTES),
         Part::LongString | Part::AllFields => {
             key.value.bytes() + key.value.fields() * key.name.len()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        Blob, Timestamp,
+        rows::{Query, packed},
+    };
+
+    use super::*;
+    use crate::{Tuning, row_keys::Space};
+
+    #[test]
+    fn a_miss_on_one_field_loads_all_of_a_small_hash_and_no_more_of_a_large_one() {
+        let mut names = [b"a", b"b"].map(|name| FieldKey::of(Blob::new(name)));
+        names.sort();
+        let mut leaf = Vec::new();
+        for key in &names {
+            packed::put((&[&key.place_bytes()[..], &key.name].concat(), Some(b"7")), &mut leaf);
+        }
+        for (fields, is_whole) in [(2, true), (1000, false)] {
+            let mut cache = Cache::tuned(&Tuning::default());
+            let id = cache.find(Space::Data, &"inventory".into());
+            cache[id].set_head(Timestamp(1), Value::Hash { fields, bytes: 4 }, Default::default());
+            let mut engine = |query: &Query| match query {
+                Query::Fields(_) => Some(packed::answer(&leaf)),
+                _ => Some(packed::answer(b"7")),
+            };
+            let size = load_field_at_once(Need::Field(b"a"), id, &mut cache, &mut engine);
+            assert_eq!((size, cache[id].fields.knows(b"b")), (Some(1), is_whole));
         }
     }
 }

@@ -17,15 +17,10 @@ use crate::{
     cost::Cost,
     eval::sample::Draws,
     ids::KeyId,
+    limits::plan_loan::{MAX_LATE_BYTES, MAX_LENT_BYTES, MAX_LENT_ROWS},
     mvcc::{cache::Cache, fields::Fields, header::Value, key::Key, overlay::Overlay},
     row_keys::Space,
 };
-
-/// The anchor rebuilds each copy for each run, and its thread is the one that a hot key depends on.
-const MAX_LENT_ROWS: usize = 256;
-const MAX_LENT_BYTES: usize = 16 << 10;
-/// Late writes are in the anchor's record, and in the message to each participant.
-const MAX_LATE_BYTES: usize = 32 << 10;
 
 /// Whether a value is small enough to be lent. Its copy names the key for each row.
 pub fn can_lend(name: &Blob, value: &Value) -> bool {

@@ -8,11 +8,9 @@ use tallyport_model::{Timestamp, coverage, step::Output};
 use super::{Plan, Spent};
 use crate::{
     eval::ordered::RowWork,
+    limits::plan_memo::MAX_BYTES,
     mvcc::{header::Value, key::Key, overlay::Overlay, undo_log::Chain},
 };
-
-/// A request keeps its memo while it waits for a lock, so a step that went through more has none.
-const MAX_BYTES: usize = 16 << 10;
 
 /// The result of the first step on some key.
 pub struct Memo {

@@ -6,12 +6,9 @@ use tallyport_model::{
 };
 
 use crate::{
-    eval::{
-        edit::{self, MAX_SLICE_BYTES},
-        sample::MAX_DRAWS,
-    },
+    eval::edit,
+    limits::{eval_edit::MAX_SLICE_BYTES, fields::FIELD_OVERHEAD, sample::MAX_DRAWS},
     mvcc::{
-        fields::FIELD_OVERHEAD,
         header::Value,
         key::{Key, Part},
     },
@@ -174,10 +171,6 @@ impl Need<'_> {
         }
     }
 }
-
-/// An edited string is copied into the cache, the log entry, the messages to followers, and several
-/// buffers of the log and the engine.
-pub const COPIES_OF_AN_EDIT: usize = 8;
 
 /// About what so many of a hash's fields hold.
 fn share(value: &Value, fields: usize) -> usize {

@@ -10,14 +10,12 @@
 use std::{mem::discriminant, ops};
 
 use tallyport_model::{
-    Threshold, coverage,
+    coverage,
     step::{self, Op, Output, Step},
 };
 
-use super::{MAX_STEPS, need::Need};
-
-/// A command with fewer fields than this is left as it is.
-const MANY_FIELDS: Threshold = Threshold::new(256, 3);
+use super::need::Need;
+use crate::limits::{eval_plan::MAX_STEPS, plan_order::MANY_FIELDS};
 
 /// An answered step's place among those of its request, in the order in which they were sent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

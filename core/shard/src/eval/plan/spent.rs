@@ -5,22 +5,18 @@
 use tallyport_model::step::{KeyspaceOp, Op, Output, Reason, Step, WriteOp};
 
 use crate::{
-    cost::{Cost, MAX_CHANGE_BYTES, MAX_OUTPUT_BYTES},
+    cost::Cost,
     eval::{
         ordered::{self, RowWork},
         probe,
     },
     keyspace::steps::Keyspace,
+    limits::{
+        cost::{MAX_CHANGE_BYTES, MAX_OUTPUT_BYTES},
+        plan_spent::{FEW_DIGITS, MAX_DIGITS, MAX_EFFORT},
+    },
     mvcc::{key::Key, overlay::Overlay},
 };
-
-/// Once a request's steps have taken this much [effort](Overlay::effort), any that would take more
-/// fails, since everything else on the thread waits for them.
-const MAX_EFFORT: u64 = 1 << 20;
-/// Floats are added exactly, which takes long if the terms and the sum have more digits than this.
-const FEW_DIGITS: usize = 256;
-/// Once such sums have had this many digits in all, any further sum fails.
-const MAX_DIGITS: usize = 1 << 20;
 
 /// The work that a request's steps have done so far. Everything else on the thread waits for them.
 #[derive(Default)]

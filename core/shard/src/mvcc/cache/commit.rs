@@ -1,10 +1,11 @@
 //! Committing one key's changes, and all that the cache counts and remembers of that.
 
-use tallyport_model::{Blob, Threshold};
+use tallyport_model::Blob;
 
 use super::{Cache, Commits, Stamp};
 use crate::{
     ids::{BatchId, KeyId},
+    limits::cache_commit::MAX_GROUP_BYTES,
     locks::{LockRequest, only_adds},
     mvcc::{
         census,
@@ -15,9 +16,6 @@ use crate::{
     outbox::Outbox,
     row_keys::Space,
 };
-
-/// Commits that have written this much are forgotten apart from the next.
-const MAX_GROUP_BYTES: Threshold = Threshold::new(4 << 10, 1);
 
 impl Cache {
     /// See [`Key::commit`]. `requests` are the locks under which this key was written.

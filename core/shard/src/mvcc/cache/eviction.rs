@@ -8,20 +8,13 @@ use tallyport_model::coverage;
 use super::{Cache, index::NameHash};
 use crate::{
     ids::KeyId,
+    limits::eviction::{MAX_SHED_BYTES, SHED_SLACK, SWEEP_STEPS},
     mvcc::{
         header::{self, KeyMeta, Value},
         key::{Key, Part},
     },
     row_keys::Space,
 };
-
-/// The most keys that a sweep, and that a load, looks at for something to evict. When all of them
-/// are pinned, each look is wasted.
-pub const SWEEP_STEPS: usize = 8192;
-pub const LOAD_STEPS: usize = 32;
-/// A hash sheds this much more than the cache is over its budget, and no more than that at once.
-const SHED_SLACK: usize = 1 << 20;
-const MAX_SHED_BYTES: usize = 32 << 20;
 
 impl Cache {
     /// Evicts keys until the budget is met, sparing those used since the hand last passed.

@@ -12,11 +12,11 @@
 
 use std::ops::Range;
 
-use tallyport_model::{Threshold, prefetch};
+use tallyport_model::prefetch;
 
 use super::index::NameHash;
+use crate::limits::cache_heads::BUCKET_BYTES;
 
-const BUCKET_BYTES: Threshold = Threshold::new(1024, 256);
 const PREFIX_BYTES: usize = 3;
 /// A longer entry would push several others out.
 const MOST_ENTRY_BYTES: usize = 255;

@@ -12,14 +12,10 @@ use std::collections::VecDeque;
 use tallyport_model::coverage;
 
 use super::{BlockedRequest, Cache};
-use crate::ids::KeyId;
-
-/// Requests that load no more than this are bounded well enough by their number, and never wait.
-const SMALL_BYTES: usize = 16 << 10;
-/// However small the cache, loads may take this much, and so may one hash before it must be shed.
-const LEAST_ALLOWANCE: usize = 4 << 20;
-/// A queue of more requests than this is long.
-const LONG_QUEUE: usize = 32;
+use crate::{
+    ids::KeyId,
+    limits::cache_reservations::{LEAST_ALLOWANCE, LONG_QUEUE, SMALL_BYTES},
+};
 
 #[derive(Default)]
 pub struct Reservations {

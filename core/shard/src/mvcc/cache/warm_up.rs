@@ -2,7 +2,7 @@
 //! them and keeps them up with the log.
 
 use tallyport_model::{
-    Blob, Instant, Threshold, Timestamp,
+    Blob, Instant, Timestamp,
     codec::Malformed,
     leader_transfer::{Cached, WarmupKeys},
     rows::Change,
@@ -11,6 +11,7 @@ use tallyport_model::{
 use super::{BlockedRequest, Cache};
 use crate::{
     ids::{BatchId, KeyId},
+    limits::warm_up::WARMUP_KEYS_PLACES,
     mvcc::{
         fields::Fields,
         header::{self, KeyMeta, Value},
@@ -19,9 +20,6 @@ use crate::{
     outbox::Outbox,
     row_keys::{self, KeyRow, Space},
 };
-
-/// How many of the cache's places one list of warm-up keys covers.
-const WARMUP_KEYS_PLACES: Threshold = Threshold::new(512, 6);
 
 impl Cache {
     /// Keys take the first free place, so those that are wanted most tend to come first.

@@ -1,4 +1,4 @@
-//! Many short fields in one buffer that never changes. A [tree](super::Tree) of changes lies over it.
+//! Many short fields in one buffer, in which none ever moves. A [tree](super::Tree) of changes lies over it.
 //!
 //! It takes a quarter of a tree's room, is made and freed in one step, and is already in the form in
 //! which it is sent. See journal/decisions/leaves.md.
@@ -6,7 +6,7 @@
 use std::{cmp::Ordering, iter::Peekable};
 
 use tallyport_model::{
-    codec,
+    Blob, codec, prefetch,
     step::{Pairs, PairsRef},
 };
 
@@ -29,6 +29,11 @@ impl Base {
     pub const MOST_BYTES: usize = 1 << 20;
     /// Longer fields gain little from it, and are better shared than copied.
     const MOST_AVERAGE_BYTES: usize = 256;
+
+    /// Among a thousand fields, most lie within so many of their guess.
+    const FETCHED_AROUND: usize = 16;
+    /// A short name and its value.
+    const FETCHED_BYTES: usize = 64;
 
     /// Whether so many fields, with so many bytes in their names and values, may be in one.
     pub fn suits(fields: usize, bytes: usize) -> bool {
@@ -70,6 +75,15 @@ impl Base {
         self.find(key).ok().map(|nth| self.entry(self.index[nth]).2)
     }
 
+    /// Replaces a field's value where it lies, and returns the old one, if the two are equally long.
+    pub fn overwrite(&mut self, key: &FieldKey, value: &[u8]) -> Option<Blob> {
+        let nth = self.find(key).ok()?;
+        let was = Some(self.entry(self.index[nth]).2).filter(|was| was.len() == value.len())?;
+        let (was, end) = (Blob::new(was), self.start_of(nth + 1));
+        self.pairs[end - value.len()..end].copy_from_slice(value);
+        Some(was)
+    }
+
     /// The fields from this one on, after some changes that are in order and begin there too.
     pub fn changed_from<'a, I: Iterator<Item = Change<'a>>>(
         &'a self,
@@ -88,7 +102,7 @@ impl Base {
         changes: impl Iterator<Item = Change<'a>>,
         room: usize,
     ) -> Pairs {
-        let start = |nth: usize| self.index.get(nth).map_or(self.pairs.len(), |it| it.1 as usize);
+        let start = |nth| self.start_of(nth);
         let mut packed = Vec::with_capacity(self.pairs.len() + room);
         let (mut count, mut copied) = (self.len(), 0);
         for (key, value) in changes {
@@ -108,10 +122,38 @@ impl Base {
         PairsRef { count, packed: &packed }.to_pairs()
     }
 
-    /// Places are hashes, so a field lies near its share of the index. A search from there reads a line or
-    /// two of memory, and at worst takes twice the steps of one from the middle.
+    /// Starts to fetch the part of the index in which this place is likely to be.
+    pub fn prefetch_index(&self, place: u32) {
+        prefetch(self.around(place));
+    }
+
+    /// Reads that part, and starts to fetch the field at this place.
+    pub fn prefetch_field(&self, place: u32) {
+        if let Some(&(_, start)) = self.around(place).iter().find(|it| it.0 == place) {
+            let pair = &self.pairs[start as usize..];
+            prefetch(&pair[..pair.len().min(Base::FETCHED_BYTES)]);
+        }
+    }
+
+    fn around(&self, place: u32) -> &[(u32, u32)] {
+        let guess = self.guess(place.into());
+        &self.index[guess.saturating_sub(Base::FETCHED_AROUND)
+            ..self.len().min(guess + Base::FETCHED_AROUND)]
+    }
+
+    /// Places are hashes, so a field lies near its share of the index.
+    fn guess(&self, place: u64) -> usize {
+        (place.min(FieldKey::END) * self.len() as u64 / FieldKey::END) as usize
+    }
+
+    fn start_of(&self, nth: usize) -> usize {
+        self.index.get(nth).map_or(self.pairs.len(), |it| it.1 as usize)
+    }
+
+    /// A search from the guess reads a line or two of memory, and at worst takes twice the steps of one
+    /// from the middle.
     fn find(&self, key: &FieldKey) -> Result<usize, usize> {
-        let guess = (key.place.min(FieldKey::END) * self.len() as u64 / FieldKey::END) as usize;
+        let guess = self.guess(key.place);
         let is_before = |nth: usize| self.order(self.index[nth], key).is_lt();
         let (mut low, mut high, mut stride) = (guess, guess, 4);
         while low > 0 && !is_before(low - 1) {

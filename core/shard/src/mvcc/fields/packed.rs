@@ -9,10 +9,10 @@ use tallyport_model::{
     step::{self, PairsRef},
 };
 
+use crate::limits::packed::MAX_BYTES;
+
 /// What the directory takes for each pair.
 const ENTRY_BYTES: usize = 3;
-/// A pair's two lengths each fit in two bytes, and so does its start.
-pub const MAX_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 pub struct Packed {

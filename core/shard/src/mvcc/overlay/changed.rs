@@ -5,11 +5,9 @@
 use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
-use tallyport_model::{Blob, Threshold};
+use tallyport_model::Blob;
 
-use crate::{mvcc::fields::Name, row_keys::FieldKey};
-
-const MAX_LISTED: Threshold = Threshold::new(16, 2);
+use crate::{limits::changed::MAX_LISTED, mvcc::fields::Name, row_keys::FieldKey};
 
 type Change = (FieldKey, Option<Blob>);
 

@@ -16,10 +16,11 @@ use tallyport_model::{
 use super::{Intent, Intents, PendingLookup};
 use crate::{
     Tuning,
+    limits::records::MAX_BACKOFF,
     locks::{HolderStatus, LockHolder, Mode},
     mvcc::{cache::Cache, key::Key},
     outbox::Letter,
-    txn::{context::TxnContext, records::MAX_BACKOFF},
+    txn::context::TxnContext,
 };
 
 /// What a sweep has found to do.

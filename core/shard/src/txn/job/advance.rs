@@ -1,5 +1,7 @@
 //! All that a job must pass before it runs. One that has had to wait starts again from the top.
 
+use std::time::Duration;
+
 use tallyport_model::{
     Clock, Instant, coverage,
     cpu_cost::CpuCost,
@@ -7,7 +9,7 @@ use tallyport_model::{
     step::{SMALL_WRITE_BYTES, UnixMillis, weigh},
 };
 
-use super::{Job, Task, locking::Conflict};
+use super::{Job, Task};
 use crate::{
     Leader,
     context::context,
@@ -18,7 +20,10 @@ use crate::{
         repeated_names::{self, IfSpent},
     },
     mvcc::{cache::BlockedRequest, census::ReadPoint},
-    txn::{context::txn_context, reservations::Heads},
+    txn::{
+        context::txn_context, delegation::overwrites::is_left_to_anchor, job::Conflict,
+        reservations::Heads,
+    },
     wait::{Halt, Wait},
 };
 
@@ -49,7 +54,7 @@ impl Leader {
                 None => self.load_job(&mut job, clock)?,
                 Some(_) => self.load_scripts(&mut job, clock)?,
             };
-            Ok(self.lock(&mut job, loaded, clock)?)
+            self.lock(&mut job, loaded, clock)
         });
         match next {
             Ok(Next::Evaluate(loaded)) => {
@@ -175,35 +180,37 @@ impl Leader {
 
     /// Checks its locks, unless its ID already has an outcome or the disk has no room for it.
     #[inline]
-    fn lock(&mut self, job: &mut Job, loaded: Loaded, clock: &Clock) -> Result<Next, Refusal> {
+    fn lock(&mut self, job: &mut Job, loaded: Loaded, clock: &mut Clock) -> Result<Next, Halt> {
         let open = self.entry_size();
         let ctx = txn_context!(self);
         job.choose_locks(clock.now(), ctx);
         if let Some(refusal) = open.repeat_receipt(&job.plan, ctx.cache, ctx.outbox) {
-            return Err(refusal);
+            return Err(refusal.into());
         }
         if matches!(job.task, Task::CheckReceipt { .. }) {
             return Ok(Next::End);
         }
         if job.plan.lends_too_much(ctx.cache) {
             coverage::reached("a key is too large to lend");
-            return Err(super::scripts::NOT_HERE);
+            return Err(crate::txn::job::NOT_HERE.into());
         }
         // mutant: full_disk_takes_deletes
         if self.disk_is_full && job.may_add_data() {
-            return Err(Refusal::DiskFull);
+            return Err(Refusal::DiskFull.into());
         }
+        self.await_precedents(job, clock)?;
+        let ctx = txn_context!(self);
         let next = match job.check_locks(ctx) {
             Ok(Some(conflict)) => return Ok(Next::Queue(conflict)),
             Ok(None) => Ok(Next::Evaluate(loaded)),
-            Err(refusal) => Err(refusal),
+            Err(refusal) => Err(refusal.into()),
         };
         // A value whose time has passed may neither pass a guard nor fail one.
         if !matches!(job.task, Task::Expire(_))
             && let Some(refusal) =
                 expiry::refusal_for_overdue_key(&job.plan, ctx.cache, ctx.locks, clock)
         {
-            return Err(refusal);
+            return Err(refusal.into());
         }
         next
     }
@@ -223,6 +230,16 @@ impl Leader {
         }
         let mut lifetimes =
             lifetimes::seen_by(&job.plan, ReadPoint::NEWEST, swept, &self.cache, clock);
+        if lifetimes.soonest.is_some() && !matches!(job.task, Task::Expire(_)) {
+            // That is the timestamp with which a Decide is about to commit.
+            if let Task::Decide(decide) = &job.task {
+                clock.observe(decide.above);
+            }
+            // mutant: write_is_a_sighting
+            self.cache
+                .census
+                .note_seen(lifetimes.soonest, clock.reading() + Duration::from_nanos(1));
+        }
         if let Task::Decide(decide) = &job.task {
             lifetimes.merge(decide.lifetimes);
             // mutant: commit_sees_whole_expiry
@@ -234,7 +251,11 @@ impl Leader {
         if !job.holds() {
             job.plan.set_turns(&self.cache, |key| self.intents.turn(key, None, &self.locks));
         }
-        let (evaluation, now) = (job.plan.evaluate(&self.cache), clock.now());
+        let has_strings = job.holds() && job.requests.iter().any(|it| it.is_delegated_overwrite());
+        // mutant: delegated_guard_is_not_judged_here
+        let is_judged_here =
+            |step: &_, key| !(has_strings && is_left_to_anchor(step, key, &job.requests));
+        let (evaluation, now) = (job.plan.evaluate(&self.cache, is_judged_here), clock.now());
         let allowance = &mut self.full_disk_allowance;
         let has_room = !self.disk_is_full
             || match (&job.task, &evaluation) {

@@ -1,7 +1,7 @@
 //! Starting the jobs that delete overdue keys. [Expiry](crate::keyspace::expiry) says why and when.
 
 use tallyport_model::{
-    Blob, Clock, Threshold, coverage,
+    Blob, Clock, coverage,
     protocol::{Attempt, Refusal},
     step::{Op, Step},
 };
@@ -11,15 +11,12 @@ use crate::{
     Leader,
     eval::plan::{Limits, Plan},
     keyspace::clocks::{Arrival, Arrived},
-    limits::full_disk::Finder,
+    limits::{expire::MAX_OVERDUE_LOADS, full_disk::Finder},
     locks::{EXPIRY_PRIORITY, LockId},
     mvcc::cache::BlockedRequest,
     txn::records::EXPIRY_INCARNATION,
     wait::{Halt, Wait},
 };
-
-/// How many overdue keys a request loads at a time, in order that they be deleted.
-const MAX_OVERDUE_LOADS: Threshold = Threshold::new(32, 1);
 
 impl Leader {
     /// Loads a plan's keys, and expires those whose time has passed, at once unless an intent holds them.

@@ -1,36 +1,26 @@
 //! Which locks a job needs, and whether it can have them, must wait, or is to be refused.
 
-use std::time::Duration;
-
 use tallyport_model::{
-    Clock, Instant, Threshold, coverage, cpu_cost::CpuCost, protocol::Refusal, step::Step,
+    Clock, Instant, Slot, Timestamp, collections::CollectionKind, coverage, cpu_cost::CpuCost,
+    protocol::Refusal, step::Step,
 };
 
-use super::{Job, Task, table::is_hot, wound_wait::FEW_LOCKS};
+use super::{Conflict, Job, Task, table::is_hot};
 use crate::{
     Tuning,
     ids::KeyId,
+    limits::{
+        locking::{MAX_TURNS_OF_A_RACE, OVERLOADED_AGE, OVERLOADED_QUEUE},
+        wound_wait::FEW_LOCKS,
+    },
     locks::{Lock, LockRequest, LockResult, LockTable, Mode, Owner},
     mvcc::cache::Cache,
     txn::{
         context::TxnContext,
         delegation::{self, overwrites},
+        intents::{Intent, Intents},
     },
 };
-
-/// A lock takes no more exclusive holders if this many wait and the oldest has used half of its time.
-const OVERLOADED_QUEUE: Threshold = Threshold::new(32, 2);
-const OVERLOADED_AGE: Duration = Duration::from_secs(1);
-/// A race may take several turns, since those who are ahead can fail on other keys or be wounded.
-const MAX_TURNS_OF_A_RACE: u8 = 8;
-
-/// Why a job must wait, in terms of the places of its lock requests.
-pub(super) struct Conflict {
-    /// The first that cannot be granted.
-    pub first: usize,
-    /// Those that depend on how pending adds end.
-    pub uncertain: Vec<usize>,
-}
 
 impl Job {
     /// Works out which locks the job needs, which depends on its keys as they are now.
@@ -247,6 +237,39 @@ impl Job {
         }
     }
 
+    /// Whether it is part of a script that borrows keys and may only read, and waits for an intent that has stood for
+    /// so long that its coordinator may be dead. A request that has an ID writes its outcome in any case.
+    pub(super) fn borrows_in_vain(
+        &self,
+        now: Instant,
+        intents: &Intents,
+        ctx: &TxnContext,
+    ) -> bool {
+        let is_stalled = |it: &Intent| now - it.arrived >= ctx.tuning.resend / 2;
+        let has_stalled_holder = |lock: &Lock| {
+            let first = lock.first_writer().or_else(|| lock.holders().next());
+            first.and_then(|attempt| intents.get(&attempt)).is_some_and(is_stalled)
+        };
+        let mut locks = self.requests.iter().filter_map(|it| ctx.locks.get(&it.lock));
+        // mutant: borrower_passes_stalled_intent
+        self.plan.has_script_ops() && self.may_only_read_loans() && locks.any(has_stalled_holder)
+    }
+
+    fn may_only_read_loans(&self) -> bool {
+        let steps = &self.plan.steps;
+        let borrows = match &self.task {
+            Task::Prepare(it) => it.far_id.is_none() && steps.iter().any(|it| it.loan().is_some()),
+            Task::Decide(it) => {
+                let late = self.scripts.as_ref().and_then(|scripts| scripts.late.as_ref());
+                it.idempotency_key.is_none() && late.is_some_and(|late| late.size() == 0)
+            }
+            _ => false,
+        };
+        borrows
+            && self.plan.receipt.is_none()
+            && steps.iter().all(|it| it.loan().is_some() || !it.op.writes())
+    }
+
     /// Whether it waits for an intent whose anchor does not answer.
     pub(super) fn meets_stuck_holder(&self, ctx: &TxnContext) -> bool {
         self.locks_held_against(ctx).any(|(lock, it)| lock.has_stuck_holder(it.mode))
@@ -269,4 +292,19 @@ pub fn is_indivisible(
     // mutant: expiring_fields
     // mutant: expiring_fields_inherited
     cache[key].meta.expires.is_some() && (removes_field() || locks.has_inherited_holder(key))
+}
+
+/// Whether this request shares a collection with an intent that another anchor may have committed below `position`.
+pub fn may_follow_unseen_commit(
+    request: &LockRequest,
+    (anchor, position): (Slot, Timestamp),
+    cache: &Cache,
+    locks: &LockTable,
+) -> bool {
+    let key = request.lock.key;
+    // mutant: sharers_keep_real_order
+    request.mode.is_on_hash()
+        && cache[key].meta.kind != CollectionKind::HASH
+        && locks.blocks_reader(key, None, position)
+        && !locks.is_shared_only_under(key, anchor)
 }

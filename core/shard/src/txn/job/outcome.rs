@@ -46,7 +46,13 @@ impl Leader {
                 let strings = overwrites::delegated_strings(&plan, &requests);
                 let far_id = far_id.as_deref();
                 let new = NewIntent { coordinator: from, txn_meta, participant, far_id, tied };
-                self.intents.log_plan(new, (plan, requests), arrived, clock, txn_context!(self));
+                self.intents.log_plan(
+                    new,
+                    (plan, requests),
+                    (arrived, lifetimes.soonest),
+                    clock,
+                    txn_context!(self),
+                );
                 delegation::join_delegations(
                     txn_meta.anchor,
                     delegated,

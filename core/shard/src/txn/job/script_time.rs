@@ -10,16 +10,28 @@ use tallyport_model::{
 
 use crate::{eval::plan::Plan, ids::BatchId, mvcc::cache::Cache};
 
-/// The batch that was open when a job's scripts were last told the time.
+/// When a job's scripts were last told the time.
 #[derive(Default)]
-pub struct ScriptTime(Option<BatchId>);
+pub struct ScriptTime {
+    /// The batch that was open then.
+    told_in: Option<BatchId>,
+    delegated_commits: u64,
+}
 
 impl ScriptTime {
+    /// For a member of a delegation: takes how many members this anchor has committed. Any of those may have
+    /// written the delegated key, which is on another shard.
+    pub(super) fn follow_delegations(&mut self, commits: u64) {
+        if std::mem::replace(&mut self.delegated_commits, commits) != commits {
+            self.told_in = None;
+        }
+    }
+
     /// Whether one of the plan's keys may have been written since. Their versions cannot tell, since another
     /// anchor may have told a later time and yet chosen a timestamp that is below this shard's clock.
     pub(super) fn is_stale(&self, plan: &Plan, cache: &Cache) -> bool {
         // mutant: time_follows_late_resolve
-        self.0.is_none_or(|told| plan.keys().any(|key| cache[key].written_in >= told))
+        self.told_in.is_none_or(|told| plan.keys().any(|key| cache[key].written_in >= told))
     }
 
     /// Gives the scripts among these steps the present time, if theirs is stale. Returns whether it has.
@@ -34,7 +46,7 @@ impl ScriptTime {
         if !self.is_stale(plan, cache) {
             return false;
         }
-        self.0 = Some(open);
+        self.told_in = Some(open);
         // Zero leaves `TIME` to the session, which alone can order one time on several shards.
         let time = clock.script_time().unwrap_or_default();
         for step in steps {

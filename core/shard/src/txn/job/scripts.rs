@@ -12,12 +12,12 @@ use tallyport_model::{
     Blob, Clock, HashSet, Slot, coverage,
     protocol::Refusal,
     step::{
-        Evaluator, LateWrites, MAX_LOANS, MAX_SCRIPT_WORK, Op, OutputsRef, Reason,
-        SHORT_SCRIPT_WORK, ScriptEnd, ScriptOp, Step, StepError,
+        Evaluator, LateWrites, MAX_LOANS, MAX_SCRIPT_WORK, Op, OutputRef, OutputsRef,
+        SHORT_SCRIPT_WORK, ScriptEnd, ScriptOp, Step,
     },
 };
 
-use super::{Job, Task, advance::Loaded, script_time::ScriptTime};
+use super::{Job, NOT_HERE, Task, advance::Loaded, script_state::Scripts};
 use crate::{
     Leader,
     cost::Cost,
@@ -26,46 +26,10 @@ use crate::{
         sample::Draws,
     },
     keyspace::clocks::Arrived,
+    limits::scripts::{WORK_OF_COST, WORK_PER_COST},
     mvcc::cache::BlockedRequest,
     wait::{Halt, Wait},
 };
-
-pub(super) const NOT_HERE: Refusal =
-    Refusal::Failed(StepError { reason: Reason::Outdated, position: 0 });
-/// So much of a script's work counts as one unit of the turn's budget. That is far less than a step
-/// takes, so that scripts fill no more than a few milliseconds of a turn.
-const WORK_PER_COST: u64 = 4;
-/// A unit that its steps cost the shard counts as this much of a script's work.
-const WORK_OF_COST: u64 = 8;
-
-/// What a job with scripts keeps beside its plan.
-pub struct Scripts {
-    /// The request's steps, as they came.
-    steps: Vec<Step>,
-    time: ScriptTime,
-    has_run: bool,
-    /// Whether they have been found to need more than a short run.
-    is_long: bool,
-    /// What the run that made the job's plan has written to lent keys.
-    pub(super) late: Option<Box<LateWrites>>,
-}
-
-impl Scripts {
-    #[inline]
-    pub fn of(plan: &Plan) -> Option<Box<Scripts>> {
-        (plan.has_script_ops() && plan.steps.iter().any(|step| step.script().is_some())).then(
-            || {
-                Box::new(Scripts {
-                    steps: plan.steps.clone(),
-                    time: ScriptTime::default(),
-                    has_run: false,
-                    is_long: false,
-                    late: None,
-                })
-            },
-        )
-    }
-}
 
 /// What running a job's scripts came to.
 struct Expanded {
@@ -103,8 +67,14 @@ impl Leader {
             return self.load_job(job, clock);
         }
         let batch = self.outbox.open_batch();
-        let is_fresh = scripts.time.renew(&mut scripts.steps, &job.plan, &self.cache, batch, clock);
         let lent = if let Task::Decide(it) = &job.task { Some(it.outputs.view()) } else { None };
+        let is_delegated =
+            |output| matches!(output, OutputRef::Delegated(_) | OutputRef::Overwrite(_));
+        // mutant: time_follows_delegated_commits
+        if lent.is_some_and(|outputs| outputs.iter().any(is_delegated)) {
+            scripts.time.follow_delegations(self.delegated_sums.commits);
+        }
+        let is_fresh = scripts.time.renew(&mut scripts.steps, &job.plan, &self.cache, batch, clock);
         let expanded = self.expand_at_pace(scripts, lent, name, evaluator, clock)?;
         scripts.late = expanded.late;
         if expanded.steps != job.plan.steps {

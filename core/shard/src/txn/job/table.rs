@@ -3,26 +3,23 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Address, Blob, Clock, HashMap, HashSet, Instant, Threshold,
+    Address, Clock, HashMap, HashSet, Instant,
     collections::CollectionKind,
     coverage,
     cpu_cost::CpuCost,
     protocol::{Attempt, Contention, Refusal, ToCoordinator},
 };
 
-use super::{Job, Task, locking::Conflict};
+use super::{Job, Task};
 use crate::{
     ids::KeyId,
+    limits::job_table::{CONTENDED_QUEUE, HOT_REMINDER},
     locks::{Lock, LockId, LockRequest, LockWaiter, Mode, ShardRank},
+    mvcc::key::Key,
     outbox::{Letter, Outbox},
-    txn::{context::TxnContext, intents::Intents, lines::Lines},
+    txn::{context::TxnContext, intents::Intents, job::Conflict, lines::Lines},
     wait::Wait,
 };
-
-/// With this many requests waiting for a key, coordinators are told which key it is.
-const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
-/// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
-const HOT_REMINDER: u16 = 8;
 
 /// A write, as it counts towards the heat of its keys.
 #[derive(Clone, Copy)]
@@ -33,6 +30,8 @@ pub struct Contender {
     /// Whether it keeps its locks after it has run.
     pub holds: bool,
     pub is_anchor: bool,
+    /// Whether its transaction has other shards, on which it could be waited for.
+    pub is_spread: bool,
     pub receipt: Option<KeyId>,
 }
 
@@ -98,6 +97,9 @@ impl Jobs {
         if job.would_hold_up_hot_key(&job.requests[conflict.first], now, ctx) {
             coverage::reached("a job for a hot key does not wait for a cold one");
             return Some((job, Refusal::Busy));
+        }
+        if job.borrows_in_vain(now, intents, ctx) {
+            return Some((job, Refusal::Blocked));
         }
         if !job.is_queued {
             let request = &job.requests[conflict.first];
@@ -237,15 +239,22 @@ impl Jobs {
                 && told.insert(to)
             {
                 let key = &ctx.cache[request.lock.key];
-                self.report_key(to, &key.name, key.heat.rate(arrived), ctx.outbox);
+                self.report_key(to, key, key.heat.rate(arrived), ctx.outbox);
             }
         }
     }
 
     #[cold]
-    fn report_key(&self, to: Address, key: &Blob, heat: u32, outbox: &mut Outbox) {
-        let (rank, is_settled) = self.rank.get();
-        let message = ToCoordinator::Hot { key: key.clone(), heat, rank, is_settled };
+    fn report_key(&self, to: Address, key: &Key, heat: u32, outbox: &mut Outbox) {
+        let ((rank, is_settled), is_overwritten_freely) =
+            (self.rank.get(), key.heat.is_overwritten_freely());
+        let message = ToCoordinator::Hot {
+            key: key.name.clone(),
+            heat,
+            rank,
+            is_settled,
+            is_overwritten_freely,
+        };
         outbox.send(Letter::Reply { to, message });
     }
 
@@ -261,6 +270,7 @@ impl Jobs {
             is_retry: job.attempt != job.priority,
             holds: job.holds(),
             is_anchor: matches!(job.task, Task::Decide(_)),
+            is_spread: !matches!(&job.task, Task::Decide(it) if it.participants.is_empty()),
             receipt: job.plan.receipt,
         };
         self.report_hot_keys(contender, &job.requests, must_wait, ctx);
@@ -299,7 +309,7 @@ impl Jobs {
                 && ctx.locks.get(lock).is_some_and(Lock::is_crowded)
             {
                 self.rank.update(key.heat.rank(), job.arrived);
-                self.report_key(job.from, &key.name, 0, ctx.outbox);
+                self.report_key(job.from, key, 0, ctx.outbox);
             }
             if Some(lock.key) == job.receipt {
                 continue;
@@ -309,13 +319,16 @@ impl Jobs {
                 let heat = key.heat.rate(job.arrived);
                 if heat >= ctx.tuning.hot && (must_wait || job.holds) {
                     self.rank.update(key.heat.rank(), job.arrived);
-                    self.report_key(job.from, &key.name, heat, ctx.outbox);
+                    self.report_key(job.from, key, heat, ctx.outbox);
                 }
                 continue;
             }
             // Those who overwrite a string pile up on the first lock even when they can share it.
             let piles_up = request.is_unshareable() || request.is_delegated_overwrite();
             let (number, heat) = key.heat.count(job.holds && piles_up, job.arrived);
+            if job.is_spread && mode.writes() && lock.field.is_none() && request.escrow.is_none() {
+                key.heat.count_overwrite(request.is_guarded);
+            }
             self.rank.update(key.heat.rank(), job.arrived);
             // Any other coordinator may be about to hold or wait for locks in the wrong order.
             let is_known = job.is_anchor && !must_wait;
@@ -323,7 +336,7 @@ impl Jobs {
             let is_hot =
                 heat >= ctx.tuning.hot || ctx.locks.get(lock).is_some_and(Lock::is_crowded);
             if is_hot && (!is_known || number.is_multiple_of(HOT_REMINDER)) {
-                self.report_key(job.from, &key.name, heat, ctx.outbox);
+                self.report_key(job.from, key, heat, ctx.outbox);
             }
         }
     }

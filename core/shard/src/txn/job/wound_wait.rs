@@ -7,7 +7,7 @@
 //! left to finish. That matters when one write waits for thousands of adds.
 
 use tallyport_model::{
-    Clock, Threshold, coverage,
+    Clock, coverage,
     cpu_cost::CpuCost,
     protocol::{Attempt, Refusal},
     step::{Reason, StepError},
@@ -16,14 +16,10 @@ use tallyport_model::{
 use super::{Job, Task};
 use crate::{
     Leader,
+    limits::wound_wait::{FEW_LOCKS, MAX_STEPS_FOR_SNAPSHOT},
     locks::{Lock, LockId, Mode},
     txn::context::txn_context,
 };
-
-/// A job with no more locks than this is tried again whenever it wakes, since a guard may now fail.
-pub(super) const FEW_LOCKS: Threshold = Threshold::new(16, 1);
-/// A session needs a round trip for each read, so a script with more steps than this ends sooner by waiting.
-const MAX_STEPS_FOR_SNAPSHOT: usize = 128;
 
 impl Leader {
     /// Ends a parked job because its attempt was pushed or released.
@@ -141,8 +137,9 @@ impl Leader {
         self.send_readers_to_snapshots(clock);
     }
 
-    /// Hands back the scripts that only read and have waited long for a lock. Their sessions run them on
-    /// snapshots, which pass the intents of a dead coordinator.
+    /// Hands back the scripts that only read and have waited long for a lock, and those that
+    /// [borrow in vain](Job::borrows_in_vain). Their sessions run them on snapshots, which pass the intents
+    /// of a dead coordinator.
     fn send_readers_to_snapshots(&mut self, clock: &mut Clock) {
         let is_held_up = |job: &&Job| {
             let steps = &job.plan.steps;
@@ -159,6 +156,17 @@ impl Leader {
             let job = self.jobs.parked.remove(&attempt).expect("it was just found");
             let outdated = StepError { reason: Reason::Outdated, position: 0 };
             self.refuse(job, Refusal::Failed(outdated), clock);
+        }
+        let ctx = txn_context!(self);
+        let is_in_vain = |job: &&Job| {
+            job.sleeps_on.is_some() && job.borrows_in_vain(clock.now(), &self.intents, ctx)
+        };
+        for attempt in Vec::from_iter(self.jobs.values().filter(is_in_vain).map(|job| job.attempt))
+        {
+            coverage::reached("a script stops waiting to borrow from a stalled intent");
+            if let Some(job) = self.jobs.parked.remove(&attempt) {
+                self.refuse(job, Refusal::Blocked, clock);
+            }
         }
     }
 }

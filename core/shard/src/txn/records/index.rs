@@ -5,10 +5,9 @@
 //! that lie behind it. Such a search ends at the bucket, or among its last few entries. The buckets can
 //! therefore be few enough to stay in the processor's cache, and an entry is never taken out of its chain.
 
-use tallyport_model::{Threshold, Timestamp, protocol::Attempt};
+use tallyport_model::{Timestamp, prefetch, protocol::Attempt};
 
-/// The most entries that there are for each bucket.
-const LOAD: Threshold = Threshold::new(16, 64);
+use crate::limits::records_index::LOAD;
 
 /// The way to an entry, and to those behind it.
 #[derive(Clone, Copy, Default)]
@@ -37,6 +36,11 @@ impl Index {
 
     pub fn capacity(&self) -> usize {
         self.0.len() * LOAD.get()
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, attempt: Attempt) {
+        prefetch(&self.0[self.place(attempt)]);
     }
 
     #[inline(always)]

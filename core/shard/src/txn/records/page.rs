@@ -6,18 +6,16 @@
 
 use std::collections::VecDeque;
 
-use tallyport_model::{Instant, Slot, Threshold, Timestamp, codec, protocol::Attempt};
+use tallyport_model::{Instant, Slot, Timestamp, codec, protocol::Attempt};
 
 use super::{
     Record,
     index::{Index, Link},
 };
-use crate::ids::BatchId;
-
-/// An entry has room for so many participants.
-const FEW: usize = 7;
-/// Smaller queues keep their gaps and their spare room.
-const LEAST_TO_COMPACT: Threshold = Threshold::new(256, 2);
+use crate::{
+    ids::BatchId,
+    limits::records_page::{FEW, LEAST_TO_COMPACT},
+};
 
 #[derive(Default)]
 pub struct Page {
@@ -219,6 +217,13 @@ impl Pages {
     /// About how many closed pages a walk has yet to pass.
     pub fn ahead_of(&self, walk: Walk) -> usize {
         self.closed.len() - self.passed[walk as usize]
+    }
+
+    /// Starts to fetch the attempt's bucket, and the place of the next entry.
+    #[inline(always)]
+    pub fn prefetch(&self, attempt: Attempt) {
+        self.index.prefetch(attempt);
+        self.entries.back().into_iter().for_each(tallyport_model::prefetch_next);
     }
 
     /// The attempt's entry of this kind, or with `None` any that it has.

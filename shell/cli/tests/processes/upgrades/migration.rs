@@ -12,7 +12,7 @@ use std::{
 use tempfile::TempDir;
 
 use super::{
-    LATEST, MIGRATED, PARALLEL, contents, expect_whole_in_place,
+    FORMAT_11, MIGRATED, PARALLEL, contents, expect_whole_in_place,
     fixture::{Fixture, NODES},
 };
 use crate::harness::{Process, eventually};
@@ -76,7 +76,7 @@ fn a_migration_that_is_killed_at_any_call_gives_what_an_undisturbed_one_does() {
         let expected = contents::read(&dir);
         let mut kills = [0, 0];
         // The engine gains its sealed families after the migration has committed.
-        let done = if release == LATEST { "the family history" } else { "migrated" };
+        let done = if release == FORMAT_11 { "the family history" } else { "migrated" };
         for call in 1.. {
             reset();
             if migrates_before_call(&fixture, 1, call, done) {

@@ -6,17 +6,15 @@
 use rocksdb::{ReadOptions, WriteBatch};
 use tallyport_model::GroupId;
 
-use super::{MOST_BYTES, split_field, tidy::STEP_BYTES, wholly_under};
+use super::{split_field, wholly_under};
 use crate::{
     engine::{
         Engine,
         keys::{self, Family, ROW_HEADER},
     },
     error::DiskError,
+    limits::{leaves::MOST_BYTES, leaves_loose::WORTH_OF_MOVED_BYTE, leaves_tidy::STEP_BYTES},
 };
-
-/// The tombstones of loose fields are compacted away once half of the fields that were left have moved.
-const WORTH_OF_MOVED_BYTE: u64 = 2;
 
 impl Engine {
     /// The first name from which a group's fields are loose, if any may be.

@@ -9,9 +9,7 @@ use smallvec::SmallVec;
 use tallyport_model::rows::packed::{self, Entry};
 
 use super::{WHOLE, is_too_large, split_key, tidy::Untidy};
-
-/// A leaf that has more changes than this to merge is written anew, so that reading it stays cheap.
-const MOST_OPERANDS: usize = 32;
+use crate::limits::leaves_merge::MOST_OPERANDS;
 
 type Entries<'a> = SmallVec<[Entry<'a>; 32]>;
 

@@ -302,7 +302,7 @@ fn a_collection_that_is_partly_loose_never_begins_a_whole_leaf() {
         let apply = |model: &mut _, changes: Changes| {
             Changes::decode(changes.encoded()).for_each(|it| it.unwrap().apply(model));
         };
-        apply(&mut model, fill(0, 1..2, Some(&[7; tidy::STEP_BYTES - 100])));
+        apply(&mut model, fill(0, 1..2, Some(&[7; crate::limits::leaves_tidy::STEP_BYTES - 100])));
         apply(&mut model, fill(1, 1..900, Some(&[7; 100])));
         write_loose(dir.path(), &model);
         let engine = open(dir.path());

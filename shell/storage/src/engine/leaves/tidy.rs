@@ -21,18 +21,10 @@ use crate::{
         keys::{self, Family},
     },
     error::DiskError,
+    limits::leaves_tidy::{
+        BYTES_PER_REPORT, LEAVES_PER_STEP, MOST_REPORTED_BYTES, PAUSE, REST, STEP_BYTES,
+    },
 };
-
-/// Beyond this, reports are dropped. A leaf that is too large is reported again at its next merge.
-const MOST_REPORTED_BYTES: usize = 2 << 20;
-const BYTES_PER_REPORT: usize = 48;
-/// The group's spills wait for one step, which reads about so much.
-const LEAVES_PER_STEP: usize = 32;
-pub(super) const STEP_BYTES: usize = 256 << 10;
-/// After each step on loose fields the thread rests for so many times as long as that took.
-const REST: u32 = 3;
-/// It leaves them for so long when the disk is short of space, compaction lags, or a read has failed.
-const PAUSE: Duration = Duration::from_secs(1);
 
 /// The leaves that merges have found wanting.
 pub struct Untidy {

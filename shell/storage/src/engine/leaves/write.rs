@@ -6,7 +6,7 @@ use tallyport_model::{
     rows::packed::{self, Entry},
 };
 
-use super::{FINAL, MOST_BYTES, WHOLE, final_leaf, is_too_large, split_field, split_key};
+use super::{FINAL, WHOLE, final_leaf, is_too_large, split_field, split_key};
 use crate::{
     engine::{
         Engine,
@@ -14,10 +14,8 @@ use crate::{
         keys::{self, Family, ROW_HEADER},
     },
     error::DiskError,
+    limits::{leaves::MOST_BYTES, leaves_write::DIVIDED_BYTES},
 };
-
-/// A division makes leaves of about this size, which leaves each room to grow.
-const DIVIDED_BYTES: usize = MOST_BYTES / 2;
 
 /// One write's work on one group's leaves. Nothing else may write them meanwhile.
 pub(super) struct Leaves<'a> {

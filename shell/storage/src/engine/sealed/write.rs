@@ -14,20 +14,11 @@ use crate::{
         keys::{self, Family, ROW_HEADER},
     },
     error::DiskError,
+    limits::sealed_write::{
+        CHUNK_BYTES, LEAST_PACKED_BYTES, LEAST_REWRITTEN_BYTES, REWRITE_DIVISOR,
+        REWRITTEN_PER_DELETED,
+    },
 };
-
-/// A chunk ends with the row that brings it to this size. Larger ones compress no better, and a
-/// lookup must decompress a whole one. A value of this size stays loose, in a blob of its own.
-const CHUNK_BYTES: usize = 32 << 10;
-/// A write with less to pack than this leaves it loose, so that a quiet node makes few files.
-const LEAST_PACKED_BYTES: usize = 8 << 10;
-
-/// A chunk is written anew once it has lost this fraction of its bytes.
-const REWRITE_DIVISOR: usize = 4;
-/// But one write rewrites only so much, and so many times the names that it deletes. A write is held in
-/// memory, and a split may take one row out of every chunk.
-const LEAST_REWRITTEN_BYTES: usize = 8 * CHUNK_BYTES;
-const REWRITTEN_PER_DELETED: usize = 2;
 
 /// One write's work on one group's chunks of one family.
 struct Sealing<'a> {

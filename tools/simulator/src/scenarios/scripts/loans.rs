@@ -1,11 +1,12 @@
 //! Scripts across shards that run at their anchor, on keys that the other shards lend.
 
-use tallyport_model::step::Use;
+use tallyport_model::{quorum_recovery::PartState, step::Use};
 
 use super::*;
 use crate::{
     network::{Kind, Storm},
     rng::{millis, seconds},
+    scenarios::recoveries::{Command, lose},
 };
 
 const PAY: &str = "local price = redis.call('INCR', KEYS[1]) redis.call('GET', KEYS[2])
@@ -251,4 +252,78 @@ fn lenders_get_their_writes_from_the_coordinator_if_the_anchor_is_lost() {
 #[test]
 fn lenders_get_their_writes_from_the_ids_shard_if_the_anchor_and_the_coordinator_are_lost() {
     assert_eq!(lend_to_a_lost_anchor(true), "-3");
+}
+
+/// The anchor's survivor lacks the commit. One lender has applied it, and the other never hears of it.
+#[test]
+fn a_recovery_lists_what_a_script_wrote_to_the_keys_that_it_borrowed() {
+    let (run, caller) = (&mut cluster(9), &mut Caller::new());
+    run.pass(seconds(40)).unwrap();
+    let leader = |shard: u16| run.cluster.leaders()[&GroupId(shard)].0;
+    let machines = |shard: u16| run.machines_of(GroupId(shard));
+    let is_apart = |one, other| machines(one).iter().all(|it| !machines(other).contains(it));
+    let pairs = (0..SHARDS).flat_map(|one| (0..SHARDS).map(move |other| (one, other)));
+    let mut roles = pairs.flat_map(|(one, other)| (0..SHARDS).map(move |it| [one, other, it]));
+    let [anchor, told, deaf] = roles
+        .find(|&[anchor, told, deaf]| {
+            is_apart(anchor, told)
+                && is_apart(anchor, deaf)
+                && leader(told) != leader(deaf)
+                && !machines(anchor).contains(&0)
+        })
+        .unwrap();
+    let (mut lost, coordinator, deaf_leader) = (machines(anchor), leader(anchor), leader(deaf));
+    let survivor = lost.remove(lost.iter().position(|&it| it != coordinator).unwrap());
+    let keys = keys_on(run, [anchor, anchor, told, deaf]);
+    let script = "for n, key in KEYS do redis.call('INCRBY', key, n * 10) end";
+    let call = eval(script, &keys.each_ref().map(|it| &**it), "");
+    caller.say(run, &call);
+    run.pass(seconds(1)).unwrap();
+
+    run.cluster.network.blocked = vec![(deaf_leader, Kind::Resolve), (deaf_leader, Kind::Status)];
+    run.cluster.network.cuts.extend(lost.iter().map(|&from| (from, survivor)));
+    caller.send(&call);
+    let (_, request) = caller.next_request(run).unwrap();
+    assert_eq!(loans_of(&request).len(), 4);
+    let answer = run.call(coordinator, request).unwrap();
+    assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+    run.pass(millis(100)).unwrap();
+    lose(run, &lost);
+
+    let report = Command::new(run, survivor, &lost).list(run);
+    let parts = report.transactions.iter().flat_map(|it| &it.parts);
+    let mut listed =
+        Vec::from_iter(parts.map(|it| (it.state == PartState::Applied, it.writes.join("; "))));
+    listed.sort();
+    assert_eq!(
+        listed,
+        [(false, format!("ADD {} 40", keys[3])), (true, format!("ADD {} 30", keys[2]))]
+    );
+}
+
+/// Two callers of one node begin a new script together. The second loses races before and after the first has ended.
+#[test]
+fn only_the_first_caller_of_a_new_script_queues_for_its_key_and_the_next_then_borrows() {
+    let (run, policy) = (&mut cluster(3), std::sync::Arc::new(tallyport_redis::Policy::default()));
+    let [price, other, wallet] = keys_on(run, [0, 0, 1]);
+    let (pay, mut callers) =
+        (eval(PAY, &[&price, &other, &wallet], ""), [Caller::new(), Caller::new()]);
+    callers.iter_mut().for_each(|caller| _ = caller.session.change_policy(policy.clone()));
+    let [first, second] = &mut callers;
+    first.say(run, &format!(r#"SCRIPT LOAD "{PAY}""#));
+    first.send(&pay);
+    let (mut held, mut requests) = (first.next_request(run), Vec::new());
+    let reply = second.say_amid(run, &pay, |run, request| {
+        say(run, &format!("INCR {price}"));
+        requests.push(request.clone());
+        if let Some((id, request)) = held.take_if(|_| requests.len() == 8) {
+            let answer = first.answer(run, request);
+            first.session.respond(id, Response::Answer(answer));
+            first.finish(run, |_, _| {});
+        }
+    });
+    let reserves = |step: &Step| matches!(step.op, tallyport_model::step::Op::Reserve(_));
+    assert!(!requests.iter().flat_map(steps_of).any(|step| reserves(&step)));
+    assert!(requests.len() > 8 && !loans_of(&requests[requests.len() - 1]).is_empty());
+    assert_eq!(reply, say(run, &format!("GET {wallet}")));
 }

@@ -52,6 +52,125 @@ fn a_block_that_is_overtaken_is_told_a_later_time() {
     assert!(reply[0] * 1_000_000 + reply[1] >= reply[2], "{reply:?}");
 }
 
+/// For each command, a caller and the request that has its script.
+fn gather(run: &mut Run, commands: impl Iterator<Item = String>) -> Vec<(Caller, CallId, Request)> {
+    let mut prepared = Vec::new();
+    for command in commands {
+        let mut caller = Caller::new();
+        caller.send(&command);
+        let (mut id, mut request) = caller.next_request(run).unwrap();
+        // A session first stores a script that is new to it.
+        while steps_of(&request).iter().all(|step| step.script().is_none()) {
+            let answer = caller.answer(run, request);
+            caller.session.respond(id, Response::Answer(answer));
+            (id, request) = caller.next_request(run).unwrap();
+        }
+        prepared.push((caller, id, request));
+    }
+    prepared
+}
+
+/// Starts the requests a moment apart. Returns the numbers in each reply, and how many further requests were made.
+fn rush(run: &mut Run, crowd: Vec<(Caller, CallId, Request)>) -> (Vec<Vec<i64>>, usize) {
+    let mut started = Vec::new();
+    for (caller, id, request) in crowd {
+        started.push((caller, id, run.cluster.request_for(0, 0, request, Vec::new())));
+        run.pass(std::time::Duration::from_micros(200)).unwrap();
+    }
+    let mut further = 0;
+    let finish = |(mut caller, id, call): (Caller, _, _)| {
+        run.await_answer(call).unwrap();
+        let answer = run.cluster.history.answer_for_session(call).unwrap();
+        caller.session.respond(id, Response::Answer(answer));
+        let replies = caller.finish(run, |_, _| further += 1);
+        numbers(&show(replies.last().unwrap()))
+    };
+    (started.into_iter().map(finish).collect(), further)
+}
+
+/// Each reply begins with the two parts of a time, and ends with a serial number.
+fn expect_times_in_order(mut replies: Vec<Vec<i64>>) {
+    replies.sort_by_key(|reply| reply[reply.len() - 1]);
+    for (pair, serial) in replies.windows(2).zip(1..) {
+        assert!(pair[0].last() == Some(&serial) && pair[0][..2] <= pair[1][..2], "{pair:?}");
+    }
+}
+
+#[test]
+fn blocks_on_a_busy_key_are_told_the_time_in_order_with_one_request_each() {
+    let run = &mut cluster(3);
+    for shard in [0, 1] {
+        let [visits] = keys_on(run, [0]);
+        let own = Vec::from_iter((0..300).flat_map(|_| keys_on(run, [shard])));
+        let blocks = own.iter().map(|key| format!("MULTI; TIME; SET {key} 1; INCR {visits}; EXEC"));
+        let crowd = gather(run, blocks);
+        let (replies, further) = rush(run, crowd);
+        assert_eq!(further, 0);
+        expect_times_in_order(replies);
+    }
+}
+
+/// The callers have no key in common on their anchor, and half of them wait there for a key to be loaded.
+#[test]
+fn scripts_that_share_a_delegated_counter_are_told_the_time_in_its_order() {
+    let run = &mut cluster(3);
+    let [serial] = keys_on(run, [0]);
+    let (hot, mut transactions) = (keys_on(run, [1, 1]), Vec::new());
+    for n in 0..600 {
+        let [id, cold] = keys_on(run, [1, 1]);
+        let look = if n % 2 == 0 { "redis.call('GET', ARGV[1])" } else { "" };
+        let script = format!(r#""{look} return redis.call('TIME')" 1 {id} 1 {cold}"#);
+        let hot = &hot[n % 2];
+        transactions
+            .push(format!("TXN {id} EVAL {script} SET {hot} 1 ADD {serial} 1 GET {serial}"));
+    }
+    let crowd = gather(run, transactions.into_iter());
+    // The hotter shard is locked last, and so is the anchor.
+    for n in 0..3000 {
+        let steps = [crate::steps::set(&hot[n % 2].as_str().into(), None, 0.into())].into();
+        run.cluster.request(0, Request::Write { steps, idempotency_key: None });
+        run.pass(std::time::Duration::from_micros(100)).unwrap();
+    }
+    let (replies, further) = rush(run, crowd);
+    assert!(further < 100, "{further} requests of sessions");
+    expect_times_in_order(replies);
+}
+
+/// Each script waits for a read of its own, and one needs a long run.
+#[test]
+fn the_scripts_of_a_txn_or_a_block_wait_for_time_only_if_they_are_long_themselves() {
+    let run = &mut cluster(3);
+    for is_txn in [true, false] {
+        let call = |n| {
+            let (turns, (count, end)) =
+                (if n == 5 { 20_000 } else { 0 }, if is_txn { (" 0", "") } else { ("", ";") });
+            let body = "redis.call('SET', KEYS[1], time[2]) return redis.call('GET', KEYS[1]) - time[2] + 1";
+            format!(
+                r#"EVAL "{NOW_IN_MICROS} for _ = 1, {turns} do end {body}" 1 key{n}{count}{end} "#
+            )
+        };
+        let calls = String::from_iter((0..100).map(call));
+        let command =
+            if is_txn { format!("TXN id {calls}") } else { format!("MULTI; {calls} EXEC") };
+        let mut waits = 0;
+        let reply = Caller::new().say_amid(run, &command, |_, request| {
+            waits += usize::from(matches!(request, Request::ScriptTime { work: 1.. }));
+        });
+        assert!(numbers(&reply) == [1; 100] && waits <= 10, "{waits} waits: {reply}");
+    }
+}
+
+#[test]
+fn a_txn_of_scripts_that_is_overtaken_is_told_a_later_time() {
+    let run = &mut cluster(3);
+    let [list, other, last] = keys_on(run, [0, 1, 2]);
+    let read = format!(r#"EVAL "return redis.call('GET', KEYS[1])" 1 {last} 0"#);
+    let command = format!("TXN id {} {read}", stamp(&format!("2 {list} {other} 0")));
+    Caller::new().say_amid(run, &command, overtake(&list, commits));
+    let times = numbers(&say(run, &format!("LRANGE {list} 0 -1")));
+    assert!(times.len() == 2 && times.is_sorted(), "{times:?}");
+}
+
 /// Each of these scripts runs in the session, and waits for a read of its own.
 #[test]
 fn short_scripts_of_one_block_are_not_paced_but_share_the_limit_on_work() {

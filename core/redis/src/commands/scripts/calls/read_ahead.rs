@@ -5,11 +5,7 @@
 
 use tallyport_model::Blob;
 
-/// A script is given no guess before it has made so many calls.
-const LONG_SCRIPT_CALLS: u64 = 16;
-/// It goes on guessing until it has made so many times the calls that it had made before.
-const REACH: u64 = 3;
-const MAX_GUESS_BYTES: usize = 1024;
+use crate::limits::read_ahead::{LONG_SCRIPT_CALLS, MAX_GUESS_BYTES, REACH};
 
 #[derive(Default)]
 pub struct ReadAhead {

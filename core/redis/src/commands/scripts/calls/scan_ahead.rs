@@ -10,10 +10,11 @@ use tallyport_model::{
     step::{Kind, Output},
 };
 
-use crate::{limits::MAX_SCAN_COUNT, plan::scripts::continues_scan, reply::ReplyFormat};
-
-/// A scan asks for so many times the names that the script has had.
-const REACH: usize = 3;
+use crate::{
+    limits::{MAX_SCAN_COUNT, scan_ahead::REACH},
+    plan::scripts::continues_scan,
+    reply::ReplyFormat,
+};
 
 /// What to scan in place of `wanted`, of which none of these scans has any part, and how many of its
 /// names were wanted.

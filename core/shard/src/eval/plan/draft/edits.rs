@@ -16,7 +16,8 @@ use crate::{
     Engine,
     eval::basic::View,
     ids::KeyId,
-    locks::{LockId, LockRequest, MAX_FIELD_LOCKS, Mode},
+    limits::requests::MAX_FIELD_LOCKS,
+    locks::{LockId, LockRequest, Mode},
     mvcc::{
         cache::Cache,
         header::Value,

@@ -7,7 +7,7 @@ use tallyport_model::{Instant, Threshold, Timestamp, rows::Changes, step::Steps}
 use super::*;
 use crate::{
     Tuning,
-    history::Effects,
+    eval::plan::writes::Effects,
     ids::BatchId,
     mvcc::{cache::Stamp, key::edits::Edits},
     outbox::Outbox,

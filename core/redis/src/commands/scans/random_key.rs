@@ -7,20 +7,21 @@
 use fastrand::Rng;
 use tallyport_model::{
     Blob, Slot,
-    key_scan::{Cursor, FEW_NAMES, KeyScan},
+    key_scan::{Cursor, KeyScan},
     step::{Op, Output},
 };
 
-use super::scans::{candidates, list};
+use super::{candidates, list};
 use crate::{
-    error::Result, limits::MAX_SCAN_COUNT, plan::Plan, reply::ReplyFormat, resp::Arguments,
+    error::Result,
+    limits::{
+        MAX_SCAN_COUNT,
+        random_key::{MAX_LISTED, MAX_PROBES, RANKS, WINDOW_KEYS},
+    },
+    plan::Plan,
+    reply::ReplyFormat,
+    resp::Arguments,
 };
-
-const MAX_LISTED: u32 = 1024;
-/// A window holds so many keys on average, so about one probe in three hits.
-const WINDOW_KEYS: u64 = 12;
-const RANKS: u32 = FEW_NAMES;
-const MAX_PROBES: usize = 24;
 
 pub fn compile(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let mut random = Rng::with_seed(plan.seed()?);
