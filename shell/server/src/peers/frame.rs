@@ -17,7 +17,7 @@ use super::LinkError;
 
 const MAGIC: [u8; 2] = *b"TP";
 /// Nodes with different numbers refuse each other, so raising it rules out an upgrade in service.
-pub const FORMAT: u16 = 19;
+pub const FORMAT: u16 = 20;
 const HEADER_BYTES: usize = 24;
 /// The most that a header can claim.
 pub const MAX_PAYLOAD: usize = 0xff_ffff;
