@@ -21,7 +21,6 @@ struct Report {
     renewed: Instant,
     /// Until when it is taken to have many users at once, and not only many in a second.
     crowded_until: Instant,
-    is_overwritten_freely: bool,
 }
 
 #[derive(Default)]
@@ -35,13 +34,7 @@ pub struct HotKeys {
 }
 
 impl HotKeys {
-    pub fn note(
-        &mut self,
-        key: Blob,
-        (rate, is_overwritten_freely): (u32, bool),
-        now: Instant,
-        ttl: Duration,
-    ) {
+    pub fn note(&mut self, key: Blob, rate: u32, now: Instant, ttl: Duration) {
         if now - self.pruned >= ttl {
             self.keys.retain(|_, report| now - report.renewed < ttl);
             self.slots.refill(self.keys.keys().map(|key| Slot::of(key)));
@@ -51,10 +44,7 @@ impl HotKeys {
             self.slots.insert(Slot::of(&key));
             let earlier = self.keys.get(&key).map_or(Instant(0), |it| it.crowded_until);
             let crowded_until = if rate == 0 { now + ttl } else { earlier };
-            self.keys.insert(
-                key,
-                Report { rate, at: now, renewed: now, crowded_until, is_overwritten_freely },
-            );
+            self.keys.insert(key, Report { rate, at: now, renewed: now, crowded_until });
         }
     }
 
@@ -67,18 +57,16 @@ impl HotKeys {
         self.keys.get(key).is_some_and(|report| now < report.crowded_until)
     }
 
-    /// Whether its shard has said that many overwrite it without a guard.
-    pub fn is_overwritten_freely(&self, key: &[u8]) -> bool {
-        self.keys.get(key).is_some_and(|report| report.is_overwritten_freely)
-    }
-
     /// A transaction with these steps has to wait, so the hot keys that it overwrites stay hot.
     ///
     /// Few attempts get past the queue of one such key to the shard of the next, which therefore
     /// reports little. A coordinator that forgot that next key would lock the two in reverse.
+    ///
+    /// Appends share their list, so they renew nothing. They would wait only because it counts as hot.
     pub fn renew(&mut self, steps: StepsRef, now: Instant) {
         for step in steps.iter().filter(|it| it.overwrites() && self.slots.contains(it.slot())) {
-            if let Some(report) = self.keys.get_mut(step.key()) {
+            // mutant: appends_renew_nothing
+            if let Some(report) = self.keys.get_mut(step.key()).filter(|_| !is_append(step)) {
                 report.renewed = now;
             }
         }
@@ -140,5 +128,33 @@ impl HotKeys {
         let mut keys: Vec<_> = current.map(|(key, report)| (key.clone(), report.rate)).collect();
         keys.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
         keys
+    }
+}
+
+fn is_append(step: StepRef) -> bool {
+    step.rare_op().is_some_and(|op| op.is_append())
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        collections::{List, OrderedKind, list::ListStep},
+        step::{Op, Step, Steps},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_waiter_keeps_a_key_hot_unless_it_only_appends_to_it() {
+        let (ttl, at) = (Duration::from_secs(3), |it| Instant(0) + Duration::from_secs(it));
+        let ops = [Op::Delete { field: None }, List::op(&ListStep::Append("sale".into()))];
+        let stays_hot = ops.map(|op| {
+            let mut hot_keys = HotKeys::default();
+            hot_keys.note("outbox".into(), 100, at(0), ttl);
+            let step = Step { key: "outbox".into(), op, position: 0, answered: false };
+            hot_keys.renew(Steps::from([step]).view(), at(2));
+            hot_keys.includes_key(b"outbox", at(4), ttl)
+        });
+        assert_eq!(stays_hot, [true, false]);
     }
 }

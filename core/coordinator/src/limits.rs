@@ -75,8 +75,6 @@ pub const ROW_WEIGHT: usize = 160;
 pub const MOST_POPPED: u64 = 100_000;
 /// In a cluster of this many shards, a counter that is read back is taken to be hot without a report.
 pub const MANY_SHARDS: Threshold = Threshold::new(64, 2);
-/// A part of more steps than this is not searched for claims.
-pub const MAX_CLAIM_STEPS: usize = 16;
 /// A pause that has doubled so often is longer than any deadline.
 pub const MAX_DOUBLINGS: u8 = 10;
 /// What remembering an attempt costs besides its receipt, with its share of a tree.

@@ -35,8 +35,8 @@ pub struct Part {
     pub is_sent_alone: bool,
     /// Whether the shard has said that this message is waiting for a lock.
     pub is_waiting: bool,
-    /// Whether it has said so twice, as it does of a wait for a reservation.
-    pub is_held_back: bool,
+    /// Whether it has said so of a reservation, or of a key that is not hot there.
+    pub awaits_cold_key: bool,
     /// Whether it has also said that the wait is nearly over.
     pub is_next_in_line: bool,
     /// Whether it is among those of a write that take their locks one after another.
@@ -80,7 +80,7 @@ impl Part {
             has_outputs: false,
             is_sent_alone: false,
             is_waiting: false,
-            is_held_back: false,
+            awaits_cold_key: false,
             is_next_in_line: false,
             is_ordered: false,
             rank: LockRank::default(),

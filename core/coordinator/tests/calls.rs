@@ -410,10 +410,7 @@ fn a_write_of_a_hot_key_has_a_window_of_its_own_and_is_decided_on_that_keys_shar
     let mut rig = Rig::new(Tuning { initial_window: 1, ..Tuning::default() });
     rig.decide();
     let (key, rank) = (KEYS[0].into(), LockRank(1));
-    rig.hear(
-        0,
-        ToCoordinator::Hot { key, heat: 100, rank, is_settled: true, is_overwritten_freely: false },
-    );
+    rig.hear(0, ToCoordinator::Hot { key, heat: 100, rank, is_settled: true });
     rig.submit(write(&KEYS, None));
     let prepared = rig.take(|to, it| prepared_attempt(to, it).map(|_| to.endpoint));
     assert_eq!(prepared, [Endpoint::Group(GroupId(1))]);
@@ -428,16 +425,7 @@ fn each_vote_for_a_hot_key_sends_the_next_prepare_at_once() {
     for (shard, key) in (0..).zip(keys) {
         let (key, rank) = (key.into(), LockRank(1));
         rig.hear(shard, ToCoordinator::LeaderPong);
-        rig.hear(
-            shard,
-            ToCoordinator::Hot {
-                key,
-                heat: 100,
-                rank,
-                is_settled: true,
-                is_overwritten_freely: false,
-            },
-        );
+        rig.hear(shard, ToCoordinator::Hot { key, heat: 100, rank, is_settled: true });
     }
     rig.submit(write(&keys, None));
     let attempts = rig.take(prepared_attempt);

@@ -37,7 +37,12 @@ fn hear(coordinator: &mut Coordinator, shard: u16, message: ToCoordinator, clock
 /// An attempt holds its key on shard 0 and is wounded there, while it waits for its key on shard 1.
 /// Returns after how many milliseconds it gives way. The keys of these shards are known to be hot.
 fn gives_way_after(hot: &[u16]) -> Option<u64> {
-    gives_way_in_queue(hot, Duration::ZERO, None)
+    gives_way_in_queue(hot, Duration::ZERO, queue(true))
+}
+
+/// What the second key's shard says of a long queue.
+fn queue(is_hot: bool) -> Option<Contention> {
+    Some(Contention { key: KEYS[1].into(), waiting: 9, has_stalled_writer: false, is_hot })
 }
 
 /// The same, if it took so long to lock the first key, and is told so much about the second's queue.
@@ -52,16 +57,6 @@ fn gives_way_doing(
     took: Duration,
     contended: Option<Contention>,
 ) -> Option<u64> {
-    gives_way_told(op, hot, took, vec![contended])
-}
-
-/// The same, if it gets each of these notices that it is waiting.
-fn gives_way_told(
-    op: Op,
-    hot: &[u16],
-    took: Duration,
-    notices: Vec<Option<Contention>>,
-) -> Option<u64> {
     let clock = &mut Clock::new(Instant(0), Timestamp(0));
     let coordinator = &mut Coordinator::new(1, Tuning::default());
     coordinator.set_routes(Arc::new(TwoShards));
@@ -73,13 +68,7 @@ fn gives_way_told(
         hear(
             coordinator,
             shard,
-            ToCoordinator::Hot {
-                key,
-                heat: 100,
-                rank: LockRank(1),
-                is_settled: true,
-                is_overwritten_freely: false,
-            },
+            ToCoordinator::Hot { key, heat: 100, rank: LockRank(1), is_settled: true },
             clock,
         );
     }
@@ -102,10 +91,8 @@ fn gives_way_told(
         clock,
     );
     hear(coordinator, 1, ToCoordinator::LeaderPong, clock);
-    for contended in notices {
-        let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended };
-        hear(coordinator, 1, waiting, clock);
-    }
+    let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended };
+    hear(coordinator, 1, waiting, clock);
     hear(coordinator, 0, ToCoordinator::Wound { attempt }, clock);
     (0..100).step_by(10).find(|&millis| {
         clock.advance(Instant(0) + took + Duration::from_millis(millis));
@@ -122,23 +109,30 @@ fn an_attempt_that_locks_in_order_gives_way_only_once_its_grace_has_ended() {
 
 #[test]
 fn the_grace_is_longer_only_in_the_queue_of_a_hot_key_and_while_such_queues_are_slow() {
-    let crowd = || Some(Contention { key: KEYS[1].into(), waiting: 9, has_stalled_writer: false });
     let after =
         |took, contended| gives_way_in_queue(&[0, 1], Duration::from_millis(took), contended);
-    assert_eq!([after(0, crowd()), after(20, None), after(20, crowd())], [50, 50, 90].map(Some));
+    assert_eq!(
+        [after(0, queue(true)), after(20, None), after(20, queue(true))],
+        [50, 0, 90].map(Some)
+    );
 }
 
 #[test]
 fn slow_queues_give_no_grace_to_the_holder_of_a_counter_that_is_read_back() {
-    let crowd = Contention { key: KEYS[1].into(), waiting: 9, has_stalled_writer: false };
     let (add, took) = (Op::Add { field: None, amount: 1 }, Duration::from_millis(20));
-    assert_eq!(gives_way_doing(add, &[0, 1], took, Some(crowd)), Some(0));
+    assert_eq!(gives_way_doing(add, &[0, 1], took, queue(true)), Some(0));
 }
 
 #[test]
 fn an_attempt_that_a_reservation_holds_back_gives_way_at_once() {
     let set = Op::Set { field: None, value: "mine".into() };
-    assert_eq!(gives_way_told(set, &[0, 1], Duration::ZERO, vec![None, None]), Some(0));
+    assert_eq!(gives_way_doing(set, &[0, 1], Duration::ZERO, None), Some(0));
+}
+
+/// Other coordinators may have forgotten that it was hot, and so lock it first.
+#[test]
+fn an_attempt_that_waits_for_a_key_which_has_cooled_gives_way_at_once() {
+    assert_eq!(gives_way_in_queue(&[0, 1], Duration::from_millis(20), queue(false)), Some(0));
 }
 
 #[test]
@@ -157,7 +151,6 @@ fn a_hot_key_is_not_forgotten_while_attempts_queue_for_the_one_before_it() {
         heat: 100,
         rank: LockRank(1),
         is_settled: true,
-        is_overwritten_freely: false,
     };
     let op = Op::Set { field: None, value: "mine".into() };
     let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };
@@ -195,7 +188,6 @@ fn an_attempt_that_learns_that_it_waits_out_of_order_gives_way_unwounded() {
         heat: 100,
         rank: LockRank(1),
         is_settled: true,
-        is_overwritten_freely: false,
     };
     hear(coordinator, 0, hot(KEYS[0]), clock);
     let op = Op::Set { field: None, value: "mine".into() };

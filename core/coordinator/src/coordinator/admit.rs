@@ -285,7 +285,7 @@ impl Coordinator {
             _ => gate == GateId::Worker,
         });
         let Call { admission: call, task, .. } = &mut self.calls[index];
-        let Some(Contention { key, waiting, has_stalled_writer }) = contention else {
+        let Some(Contention { key, waiting, has_stalled_writer, .. }) = contention else {
             return;
         };
         let Some(gate) = self.admission.note_key(key, task.is_read(), now) else { return };

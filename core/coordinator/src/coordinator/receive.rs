@@ -122,10 +122,10 @@ impl Coordinator {
         let TaskContext { routes, hot_keys, recent_attempts, tuning, outgoing, .. } =
             &mut self.context;
         match message {
-            ToCoordinator::Hot { key, heat: rate, rank, is_settled, is_overwritten_freely } => {
+            ToCoordinator::Hot { key, heat: rate, rank, is_settled } => {
                 self.admission.note_key(&key, false, now);
                 if rate > 0 {
-                    hot_keys.note(key, (rate, is_overwritten_freely), now, tuning.hot_key_ttl);
+                    hot_keys.note(key, rate, now, tuning.hot_key_ttl);
                     hot_keys.note_rank(shard, rank, is_settled);
                 }
                 return;

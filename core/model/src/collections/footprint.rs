@@ -2,7 +2,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use super::{CollectionKind, CollectionOp, Layout};
+use super::{CollectionKind, CollectionOp, Layout, List, OrderedKind};
 use crate::{
     Blob,
     step::{Op, ReadOp, WriteOp},
@@ -21,6 +21,12 @@ pub struct Footprint {
 }
 
 impl Op {
+    /// Whether it appends to a list in the way that others can at the same time.
+    pub fn is_append(&self) -> bool {
+        matches!(self, Op::Collection(_))
+            && self.footprint().is_some_and(|it| it.kind == List::KIND)
+    }
+
     /// Its footprint, if it is on a set, a sorted set or a list, and does not need all of that.
     pub fn footprint(&self) -> Option<Footprint> {
         let (member, removes) = match self {

@@ -419,8 +419,6 @@ pub enum ToCoordinator {
         rank: LockRank,
         /// Whether the leader has had time to learn that rank. If not, it may be too low.
         is_settled: bool,
-        /// Whether many overwrite it without a guard. Those lock it in its shard's place, so the rest must too.
-        is_overwritten_freely: bool,
     },
     /// The shard has no room for writes, so send none for a while. This needs no log entry, unlike
     /// the refusal of a Decide, and so it gets out even when not one more byte can be written.
@@ -559,6 +557,8 @@ pub struct Contention {
     pub waiting: u32,
     /// They are waiting for an intent so old that its coordinator has probably failed.
     pub has_stalled_writer: bool,
+    /// Whether the key is hot. If not, its holders may have locked it in no order.
+    pub is_hot: bool,
 }
 
 /// The result of a successful `Prepare` or `Decide`.

@@ -98,6 +98,8 @@ pub struct Lock {
     /// Every writer that could commit at or below this is being looked up.
     looked_up_to: Timestamp,
 
+    /// Whether its holders and waiters have been told that its key is hot.
+    pub is_known_hot: bool,
     /// Whether it is on the table's list of locks to wake.
     pub(super) is_to_wake: bool,
     /// When its waiters are next to be compared with its holders.
@@ -404,6 +406,19 @@ impl Lock {
                 && (waiter.holds || owner.priority == EXPIRY_PRIORITY)
                 && mode.conflicts_with(other)
         })
+    }
+
+    /// The holders and the older waiters that a sleeping request conflicts with. It visits them all.
+    pub fn blockers_of(&self, waiter: LockWaiter, request: &LockRequest) -> Vec<Attempt> {
+        let holders = self.holders.iter().map(|&(_, mode, owner)| (mode, owner));
+        let waiters = self.waiters.iter().map(|&((_, mode), owner)| (mode, owner));
+        let ahead = waiters.filter(|(_, it)| waiter.holds && it.priority < waiter.owner.priority);
+        let blockers = holders.chain(ahead).filter(|it| request.queued_mode().conflicts_with(it.0));
+        blockers.map(|(_, owner)| owner.attempt).collect()
+    }
+
+    pub fn waiters(&self) -> impl Iterator<Item = Attempt> {
+        self.waiters.iter().inspect(|_| CpuCost::EntryVisited.count()).map(|(_, it)| it.attempt)
     }
 
     pub fn oldest_waiter(&self) -> Option<Owner> {

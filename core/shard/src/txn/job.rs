@@ -148,6 +148,10 @@ impl Job {
         })
     }
 
+    fn is_attempt(&self) -> bool {
+        matches!(self.task, Task::Prepare(_) | Task::Decide(_))
+    }
+
     /// Whether it keeps its keys after it has run.
     fn holds(&self) -> bool {
         matches!(self.task, Task::Prepare(..))

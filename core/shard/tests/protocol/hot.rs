@@ -205,7 +205,7 @@ fn of_two_hot_keys_the_one_on_the_later_shard_is_the_anchor_however_hot_each_is(
     for times in [100, 350] {
         let mut harness = Harness::new();
         heat_up(&mut harness);
-        (0..times).for_each(|_| assert_eq!(harness.run("SET d 1"), "ok"));
+        (0..times).for_each(|_| assert_eq!(harness.run("SET a1 1, SET d 1"), "ok"));
         let both = harness.prepare("SET c 1, SET d 1");
         assert_eq!(['d', 'c'].map(|shard| harness.report(shard).open_intents), [0, 1]);
         assert_eq!(harness.decide(&both), "ok");

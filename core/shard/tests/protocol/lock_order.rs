@@ -105,6 +105,39 @@ fn trades_in_opposite_directions_lock_their_counters_in_one_order() {
 }
 
 #[test]
+fn a_guard_does_not_move_a_hot_key_in_the_order() {
+    let mut harness = Harness::new();
+    heat_up(&mut harness);
+    assert_eq!(harness.run("SET c3.gem 1, SET b3.gem 1"), "ok");
+    for line in ["SET a1 1, SET b3.gem 1", "SET a1 1, SET c3.gem 1"] {
+        (0..16).for_each(|_| assert_eq!(harness.run(line), "ok"));
+    }
+    harness.delay(Prepared);
+    let trades = [("b3", "c3"), ("c3", "b3")].map(|(from, to)| {
+        harness.send(&format!("IF {from}.gem GE 1, SET {from}.gem 2, SET {to}.gem 3"))
+    });
+    assert_eq!(harness.report('c').open_intents, 0, "the later shard is locked first");
+    harness.allow(Prepared);
+    assert_eq!(trades.map(|it| harness.answer(it)), ["ok", "ok"]);
+    assert_eq!((harness.sent(Wound), harness.sent(Release)), (0, 0));
+}
+
+/// The holder took `b` while that was cold. Nothing else would tell its coordinator that it is out of order.
+#[test]
+fn the_holder_of_a_key_that_turns_hot_is_told_so_once() {
+    let mut harness = Harness::new();
+    let _holder = harness.prepare("SET a 1, SET b 1");
+    harness.use_coordinator_ahead_by(0);
+    let mut reports_as_more_wait = || {
+        (0..6).for_each(|_| _ = harness.send("SET b 2"));
+        let before = harness.sent(Hot);
+        harness.pass(2);
+        harness.sent(Hot) - before
+    };
+    assert_eq!([reports_as_more_wait(), reports_as_more_wait()], [2, 0]);
+}
+
+#[test]
 fn a_long_wait_does_not_lengthen_the_pauses_after_refusals() {
     let mut harness = Harness::new();
     harness.delay(Decide);

@@ -329,6 +329,23 @@ fn a_slow_append_does_not_hold_up_the_others_however_many_pass_it() {
 }
 
 #[test]
+fn a_list_is_not_hot_for_its_appends_or_for_one_who_waits_among_them() {
+    let mut harness = Harness::tuned(|it| it.coordinator.initial_window = 64);
+    // The first append creates the list, so the others wait for it.
+    let first = prepare(&mut harness, append("0"));
+    let waiting = [(); 6].map(|()| send(&mut harness, across(append("1"))));
+    harness.pass(5);
+    assert_eq!((harness.report('b').waiting, harness.sent(Kind::Hot)), (6, 0));
+    harness.decide(&first);
+    waiting.into_iter().for_each(|ticket| _ = outputs(&mut harness, ticket));
+
+    (0..20).for_each(|_| _ = prepare(&mut harness, append("2")));
+    send(&mut harness, across(lrange()));
+    harness.pass(5);
+    assert_eq!((harness.report('b').waiting, harness.sent(Kind::Hot)), (1, 0));
+}
+
+#[test]
 fn a_set_is_hot_only_if_writers_meet_on_a_member() {
     for meet in [false, true] {
         let mut harness = with([zadd(0, "ann")]);

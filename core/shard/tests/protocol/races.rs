@@ -77,12 +77,25 @@ fn those_who_pile_up_on_the_first_key_do_not_turn_the_order_round() {
 }
 
 #[test]
+fn a_hot_key_that_is_only_raced_for_is_locked_before_one_that_is_overwritten() {
+    let mut harness = Harness::new();
+    for line in ["IF d GE 0, SET d 1, SET a1 1", "SET b 1, SET a1 1"] {
+        (0..16).for_each(|_| assert_eq!(harness.run(line), "ok"));
+    }
+    let racer = harness.prepare("IF d EQ 1, SET d 2, SET b 2");
+    assert_eq!(['d', 'b'].map(|shard| harness.report(shard).open_intents), [1, 0]);
+    assert_eq!(harness.decide(&racer), "ok");
+}
+
+#[test]
 fn room_is_not_given_again_while_its_request_is_taking_an_earlier_lock() {
     let mut harness = Harness::new();
     heat_up(&mut harness);
-    (0..30).for_each(|n| assert_eq!(harness.run(&format!("SET d{n} free")), "ok"));
+    // The prizes are fields of a hash that is hot and is only raced for, so it is locked first.
+    let offer = |n| format!("IF d.{n} GE 0, SET d.{n} free, SET a1 1");
+    (0..30).for_each(|n| assert_eq!(harness.run(&offer(n)), "ok"));
     harness.delay(Decide);
-    let claim = |n| format!("IF d{n} EQ free, SET d{n} mine, SET b 2, GET b, SET c 2");
+    let claim = |n| format!("IF d.{n} EQ free, SET d.{n} mine, SET b 2, GET b, SET c 2");
     let tickets: Vec<_> = (0..30).map(|n| harness.send(&claim(n))).collect();
     // All that wait in the lock have their turns, while the claims of the next go unanswered.
     harness.delay(Prepared);

@@ -9,7 +9,7 @@ use tallyport_model::{
     step::{Claimant, LateWrites, Lifetimes, OutputsRef, Traits},
 };
 
-use super::{Phase, Write, earlier, lock_order};
+use super::{Phase, Write, earlier};
 use crate::{
     context::TaskContext,
     deadline::Deadline,
@@ -92,17 +92,12 @@ impl Write {
         context: &mut TaskContext,
         now: Instant,
     ) {
-        let (mut next, mut is_claiming) = (None, false);
-        if self.is_contended {
-            next = self.next_in_lock_order();
-            is_claiming =
-                self.participants().any(|it| lock_order::is_claim(it) && !it.has_outputs());
-        }
+        let next = if self.is_contended { self.next_in_lock_order() } else { None };
         let id = self.idempotency_key.as_ref().map(|key| &*key.id);
         let (txn_meta, time_left) = (self.txn_meta, deadline.time_left(now));
         for index in 0..self.parts.len() {
             let part = &self.parts[index];
-            let is_due = !part.is_ordered && !is_claiming || next == Some(part.shard);
+            let is_due = !part.is_ordered || next == Some(part.shard);
             if index == self.anchor || part.sent.is_some() || !is_due {
                 continue;
             }

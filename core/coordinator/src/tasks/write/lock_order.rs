@@ -2,13 +2,16 @@
 //!
 //! Neither choice bears on safety. Wound-wait breaks any deadlock, and any shard can hold the
 //! transaction record. The choices keep hot keys locked for as short a time as possible.
+//!
+//! There is one order. A hot key's place in it is its shard's, whatever an attempt does to that key.
+//! A wounded attempt is given time only because of this, so any exception becomes a lasting deadlock.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
     GroupId, Instant, coverage,
-    protocol::{LockRank, ToShard},
+    protocol::ToShard,
     step::{OpRef, StepRef, StepsRef, Traits},
 };
 
@@ -16,12 +19,9 @@ use super::{Phase, Write};
 use crate::{
     Tuning,
     context::TaskContext,
-    limits::{MANY_SHARDS, MAX_CLAIM_STEPS},
+    limits::MANY_SHARDS,
     parts::{Part, Parts},
 };
-
-/// This is below the rank of every shard.
-const CLAIM_RANK: LockRank = LockRank(0);
 
 impl Write {
     /// Chooses the order of an attempt's locks, and returns the index of its anchor.
@@ -86,11 +86,7 @@ impl Write {
             return parts.iter_mut().for_each(|part| part.is_ordered = false);
         }
         self.is_contended = true;
-        for index in 0..parts.len() {
-            let rank = rank_of(parts, &parts[index], context, now);
-            let part = &mut parts[index];
-            (part.rank, part.is_ordered) = (rank, part.is_ordered || rank == CLAIM_RANK);
-        }
+        parts.iter_mut().for_each(|part| part.rank = context.hot_keys.rank_of(part.shard));
     }
 
     /// The ordered participant whose turn it is to be locked. The others are usually locked meanwhile,
@@ -100,7 +96,7 @@ impl Write {
         let unlocked = || self.participants().filter(|part| !part.has_outputs());
         let next = unlocked().filter(|it| it.is_ordered).min_by_key(|it| it.lock_order())?;
         let is_early = self.has_cold_conflict && unlocked().any(|part| !part.is_ordered);
-        (is_claim(next) || !is_early).then_some(next.shard)
+        (!is_early).then_some(next.shard)
     }
 
     /// An attempt that is waiting for a lock may be part of a deadlock if it has been wounded, or if
@@ -121,10 +117,10 @@ impl Write {
             true => grace_in_queue(context, now),
             false => Duration::ZERO,
         };
-        // Reservations are taken in no order of shards, so a wait for one gets no grace.
-        let is_held_back = self.parts.iter().any(|it| it.is_waiting && it.is_held_back);
-        if self.gives_way_at.is_some_and(|at| now >= at + extra || waits_unordered || is_held_back)
-        {
+        // Only hot keys are locked in order, so a wait for any other, or for a reservation, gets no grace.
+        // mutant: cold_wait_has_no_grace
+        let waits_cold = self.parts.iter().any(|it| it.is_waiting && it.awaits_cold_key);
+        if self.gives_way_at.is_some_and(|at| now >= at + extra || waits_unordered || waits_cold) {
             coverage::reached("a wounded attempt gives way");
         } else if waits_unordered && self.has_asked_for_hot_key() {
             coverage::reached("an attempt that waits for a cold key gives way on its hot keys");
@@ -167,10 +163,9 @@ impl Write {
             && self.participants().all(|it| !it.is_waiting)
     }
 
-    /// Whether it holds a key that is locked in order, or is in the queue of one. A claim comes before
-    /// all other keys, and so does not count.
+    /// Whether it holds a key that is locked in order, or is in the queue of one.
     fn has_asked_for_hot_key(&self) -> bool {
-        self.participants().any(|it| it.is_ordered && it.sent.is_some() && !is_claim(it))
+        self.participants().any(|it| it.is_ordered && it.sent.is_some())
     }
 
     /// Whether it waits for a hot key, and has asked for one that others lock later. That goes by what
@@ -182,20 +177,19 @@ impl Write {
         let hot: SmallVec<[_; 4]> = asked
             .filter(|it| it.is_ordered || hot_keys.includes_any(self.parts.steps(it), now, ttl))
             .collect();
-        let place = |part: &&Part| (rank_of(&self.parts, part, context, now), part.shard);
+        let place = |part: &&Part| (hot_keys.rank_of(part.shard), part.shard);
         let awaited = hot.iter().filter(|part| part.is_waiting).map(place).min();
         awaited.is_some() && awaited < hot.iter().map(place).max()
     }
 
     /// Whether to try the guards that come later in the order than a lock for which it waits. A key that
-    /// is overwritten has few waiters and few turns, so their checks need no budget. A claim that waits
-    /// is about to fail by itself.
+    /// is overwritten has few waiters and few turns, so their checks need no budget.
     pub(super) fn is_guard_check_worthwhile(
         &self,
         context: &mut TaskContext,
         now: Instant,
     ) -> bool {
-        let Some(waiting) = self.participants().find(|it| it.is_waiting && !is_claim(it)) else {
+        let Some(waiting) = self.participants().find(|it| it.is_waiting) else {
             return false;
         };
         let mut unsent = self.parts.iter().filter(|part| part.sent.is_none());
@@ -233,34 +227,6 @@ impl Write {
 #[inline]
 fn is_large(context: &TaskContext) -> bool {
     usize::from(context.routes.shards()) >= MANY_SHARDS.get()
-}
-
-/// Whether nothing else is locked until this part has been. See [`rank_of`].
-pub(super) fn is_claim(part: &Part) -> bool {
-    part.is_ordered && part.rank == CLAIM_RANK
-}
-
-/// A part's place in the order of locks, which is its shard's unless it is a *claim*: it overwrites a key
-/// that it guards, and needs no other hot key. Claims go first, so that of all who race for a key, only
-/// the winner takes a turn of the hot keys that they share.
-///
-/// A counter that is read back counts as such a key before it is hot. Attempts that claim nothing lock it
-/// in its shard's place, and each of those could deadlock with a claim that had taken it first. For the same
-/// reason nobody claims a string that many overwrite without a guard.
-fn rank_of(parts: &Parts, part: &Part, context: &TaskContext, now: Instant) -> LockRank {
-    let (steps, TaskContext { hot_keys, tuning, .. }) = (parts.steps(part), context);
-    let is_claimed = |step: StepRef| {
-        let on_key = || steps.iter().filter(|other| other.has_key_of(step));
-        on_key().any(StepRef::is_condition) && on_key().any(StepRef::overwrites)
-            // mutant: no_claim_among_overwriters
-            && !hot_keys.is_overwritten_freely(step.key())
-    };
-    let is_hot = |step| hot_keys.includes(step, now, tuning.hot_key_ttl);
-    let is_claim = steps.len() <= MAX_CLAIM_STEPS
-        && steps.iter().any(|step| step.overwrites() && is_claimed(step))
-        && steps.iter().all(|step| is_claimed(step) || !is_hot(step))
-        && !reads_back_counter(steps);
-    if is_claim { CLAIM_RANK } else { LockRank(hot_keys.rank_of(part.shard).0.saturating_add(1)) }
 }
 
 /// For how long an attempt that was wounded on this part may go on waiting for later ordered parts.

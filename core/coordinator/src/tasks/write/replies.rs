@@ -204,13 +204,13 @@ impl Write {
     ) {
         let now = clock.now();
         if let ToCoordinator::Waiting { contended, .. } = notice {
-            self.meets_only_hot_keys &= contended.is_some();
+            let is_hot = contended.as_ref().is_some_and(|it| it.is_hot);
+            self.meets_only_hot_keys &= is_hot;
             self.renew_hot_keys(context, now);
             if let Some(crowd) = contended.as_ref().filter(|it| it.waiting >= CROWD) {
                 context.hot_keys.note_crowd(&crowd.key, now + context.tuning.hot_key_ttl);
             }
-            let part = &mut self.parts[index];
-            part.is_held_back |= part.is_waiting && contended.is_none();
+            self.parts[index].awaits_cold_key |= !is_hot;
         }
         let part = &mut self.parts[index];
         let is_unanswered = part.sent.is_some() && !part.has_outputs();

@@ -202,12 +202,8 @@ impl Leader {
         }
         coverage::reached("a writer is held back from a reserved key");
         job.leave_queues(&mut self.locks);
-        // The second notice tells its coordinator to give way at once if it is wounded.
-        for _ in 0..2 {
-            let message =
-                ToCoordinator::Waiting { request_id: job.attempt.into(), contended: None };
-            self.outbox.send(Letter::Reply { to: job.from, message });
-        }
+        let message = ToCoordinator::Waiting { request_id: job.attempt.into(), contended: None };
+        self.outbox.send(Letter::Reply { to: job.from, message });
         self.jobs.park(job, Wait::Reservation);
         None
     }

@@ -1,8 +1,10 @@
 //! Which locks a job needs, and whether it can have them, must wait, or is to be refused.
 
+use std::borrow::Cow;
+
 use tallyport_model::{
-    Clock, Instant, Slot, Timestamp, collections::CollectionKind, coverage, cpu_cost::CpuCost,
-    protocol::Refusal, step::Step,
+    Clock, HashSet, Instant, Slot, Timestamp, collections::CollectionKind, coverage,
+    cpu_cost::CpuCost, protocol::Refusal, step::Step,
 };
 
 use super::{Conflict, Job, Task, table::is_hot};
@@ -46,6 +48,17 @@ impl Job {
             ctx.locks.enqueue(self.waiter(), &requests, now);
             self.requests = requests;
         }
+    }
+
+    /// Its requests, without those for lists that it only appends to. Appends take turns only while their
+    /// list is new or its tail is full. If that made it hot, it would draw the anchors that other keys need.
+    pub(super) fn requests_but_appends(&self) -> Cow<'_, [LockRequest]> {
+        if !self.plan.steps.iter().any(|step| step.op.is_append()) {
+            return Cow::Borrowed(&self.requests);
+        }
+        let others = self.plan.steps_with_keys().filter(|(step, _)| !step.op.is_append());
+        let others: HashSet<_> = others.map(|(_, key)| key).collect();
+        self.requests.iter().filter(|it| others.contains(&it.lock.key)).cloned().collect()
     }
 
     /// An anchor counts every member that it commits, so a member must never be dropped.

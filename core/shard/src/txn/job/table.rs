@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use tallyport_model::{
     Address, Clock, HashMap, HashSet, Instant,
-    collections::CollectionKind,
+    collections::{CollectionKind, List, OrderedKind},
     coverage,
     cpu_cost::CpuCost,
-    protocol::{Attempt, Contention, Refusal, ToCoordinator},
+    protocol::{Attempt, Contention, LockRank, Refusal, ToCoordinator},
 };
 
 use super::{Job, Task};
@@ -174,10 +174,37 @@ impl Jobs {
     /// Tells the coordinators of the jobs that have waited long enough for it to be worth it.
     pub fn send_wait_notices(&mut self, now: Instant, intents: &Intents, ctx: &mut TxnContext) {
         while let Some((_, attempt)) = self.notices_due.pop_front_if(|(due, _)| *due <= now) {
+            self.report_newly_hot(attempt, now, intents, ctx);
             let job = self.parked.get(&attempt);
             let notice =
                 job.and_then(|job| self.wait_notice(job, job.sleeps_on, now, intents, ctx));
             notice.into_iter().for_each(|it| ctx.outbox.send(it));
+        }
+    }
+
+    /// If this job waits for a key that has turned hot, tells those who asked for that key before. They
+    /// may have locked it out of order, and would deadlock with those who lock it in its place.
+    fn report_newly_hot(
+        &self,
+        attempt: Attempt,
+        now: Instant,
+        intents: &Intents,
+        ctx: &mut TxnContext,
+    ) {
+        let awaited = self.parked.get(&attempt).and_then(|job| Some(&job.requests[job.sleeps_on?]));
+        let Some(LockRequest { lock: id, .. }) = awaited else { return };
+        let is_hot = is_hot(id, now, ctx);
+        let lock = ctx.locks.get_mut(id).expect("it is queued there");
+        // mutant: newly_hot_is_reported
+        if std::mem::replace(&mut lock.is_known_hot, is_hot) || !is_hot {
+            return;
+        }
+        let holders = lock.holders().filter_map(|it| Some(intents.get(&it)?.coordinator));
+        let waiters = lock.waiters().filter_map(|it| self.parked.get(&it));
+        let waiters = waiters.filter(|job| job.is_attempt()).map(|job| job.from);
+        let (key, mut told) = (&ctx.cache[id.key], HashSet::default());
+        for to in holders.chain(waiters).filter(|&to| told.insert(to)) {
+            self.report_key(to, key, key.heat.rate(now), ctx.outbox);
         }
     }
 
@@ -212,6 +239,7 @@ impl Jobs {
         let is_writer_old = writer.is_some_and(|intent| now - intent.arrived >= ctx.tuning.resend);
         Some(Contention {
             has_stalled_writer: is_writer_old,
+            is_hot: is_hot(id, now, ctx),
             key: ctx.cache[id.key].name.clone(),
             waiting: lock.queue_length() as u32,
         })
@@ -228,9 +256,10 @@ impl Jobs {
         if !self.rank.take_change() {
             return;
         }
-        let is_attempt = |job: &&Job| matches!(job.task, Task::Prepare(_) | Task::Decide(_));
-        let waiters =
-            self.values().filter(is_attempt).map(|it| (it.from, &it.requests, it.arrived));
+        let waiters = self
+            .values()
+            .filter(|job| job.is_attempt())
+            .map(|it| (it.from, &it.requests, it.arrived));
         let holders = intents.values().map(|it| (it.coordinator, &it.requests, it.arrived));
         let mut told = HashSet::default();
         for (to, requests, arrived) in waiters.chain(holders) {
@@ -246,15 +275,8 @@ impl Jobs {
 
     #[cold]
     fn report_key(&self, to: Address, key: &Key, heat: u32, outbox: &mut Outbox) {
-        let ((rank, is_settled), is_overwritten_freely) =
-            (self.rank.get(), key.heat.is_overwritten_freely());
-        let message = ToCoordinator::Hot {
-            key: key.name.clone(),
-            heat,
-            rank,
-            is_settled,
-            is_overwritten_freely,
-        };
+        let (rank, is_settled) = self.rank.get();
+        let message = ToCoordinator::Hot { key: key.name.clone(), heat, rank, is_settled };
         outbox.send(Letter::Reply { to, message });
     }
 
@@ -273,7 +295,8 @@ impl Jobs {
             is_spread: !matches!(&job.task, Task::Decide(it) if it.participants.is_empty()),
             receipt: job.plan.receipt,
         };
-        self.report_hot_keys(contender, &job.requests, must_wait, ctx);
+        // mutant: appends_make_no_heat
+        self.report_hot_keys(contender, &job.requests_but_appends(), must_wait, ctx);
     }
 
     /// Counts a write's requests, and tells its coordinator of the keys that are hot.
@@ -329,12 +352,18 @@ impl Jobs {
             if job.is_spread && mode.writes() && lock.field.is_none() && request.escrow.is_none() {
                 key.heat.count_overwrite(request.is_guarded);
             }
-            self.rank.update(key.heat.rank(), job.arrived);
+            // A shard whose hot keys are only raced for comes first, so losers take no turn of other keys.
+            // mutant: races_come_first
+            let is_after_races =
+                heat >= ctx.tuning.hot && job.is_spread && piles_up && !request.is_guarded;
+            self.rank.update(key.heat.rank().max(LockRank(is_after_races.into())), job.arrived);
             // Any other coordinator may be about to hold or wait for locks in the wrong order.
             let is_known = job.is_anchor && !must_wait;
             // However few want it exclusively, they hold up all the rest if they are not anchored.
-            let is_hot =
-                heat >= ctx.tuning.hot || ctx.locks.get(lock).is_some_and(Lock::is_crowded);
+            // But a list's crowd appends, and a report would move its anchors for every trim.
+            // mutant: crowded_list_is_not_hot
+            let is_crowded = || ctx.locks.get(lock).is_some_and(Lock::is_crowded);
+            let is_hot = heat >= ctx.tuning.hot || key.meta.kind != List::KIND && is_crowded();
             if is_hot && (!is_known || number.is_multiple_of(HOT_REMINDER)) {
                 self.report_key(job.from, key, heat, ctx.outbox);
             }
