@@ -661,6 +661,10 @@ impl Replica {
         self.leader_state.leader().into_iter().flat_map(|leader| leader.open_attempts())
     }
 
+    pub fn lock_waits(&self) -> impl Iterator<Item = (Attempt, Attempt)> {
+        self.leader_state.leader().into_iter().flat_map(|leader| leader.lock_waits())
+    }
+
     pub fn state(&self, now: Instant) -> ReplicaState {
         let shard = self.leader_state.leader().map(|leader| leader.report(now));
         let leading = self.leader_state.is_serving().then(|| {

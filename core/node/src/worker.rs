@@ -378,6 +378,11 @@ impl Worker {
         self.replica_set.get(group).into_iter().flat_map(|replica| replica.open_attempts())
     }
 
+    /// Which attempts wait for which others in this group's locks, if this worker leads it.
+    pub fn lock_waits(&self, group: GroupId) -> impl Iterator<Item = (Attempt, Attempt)> {
+        self.replica_set.get(group).into_iter().flat_map(|replica| replica.lock_waits())
+    }
+
     /// Gives one of the rarer inputs to the part that it is for.
     #[inline(never)]
     fn dispatch(&mut self, input: Input) {

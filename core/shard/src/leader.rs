@@ -547,6 +547,16 @@ impl Leader {
         self.intents.iter().map(|(&attempt, _)| attempt)
     }
 
+    /// Each attempt that sleeps on a lock here, paired with each that is in its way. This is for tests,
+    /// and takes time in proportion to the square of a queue.
+    pub fn lock_waits(&self) -> impl Iterator<Item = (Attempt, Attempt)> {
+        let asleep = self.jobs.values().flat_map(Job::queued_requests).filter(|it| it.2);
+        asleep.flat_map(|(waiter, request, _)| {
+            let lock = self.locks.get(&request.lock).expect("it is queued there");
+            lock.blockers_of(waiter, request).into_iter().map(move |it| (waiter.owner.attempt, it))
+        })
+    }
+
     /// Describes the leader for metrics. It takes time in proportion to the open intents.
     pub fn report(&self, now: Instant) -> Report {
         let oldest = self.intents.values().map(|intent| now - intent.arrived).max();

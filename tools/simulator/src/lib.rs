@@ -12,7 +12,7 @@
 //! | `cluster`, `machine`, `network`, `bandwidth`, `disk`, `cost` | the simulated shell and hardware, with each node's real transport |
 //! | `workload`, `sessions`, `statement`, `steps` | what clients send |
 //! | `fault_kinds`, `faults` | the faults that are injected, at random or one at a time |
-//! | `history`, `check`, `feed_audit`, `budgets`, `pin_waits`, `promise` | what clients saw, and whether the promises allow it |
+//! | `history`, `check`, `feed_audit`, `budgets`, `pin_waits`, `wait_cycles`, `promise` | what clients saw, and whether the promises allow it |
 //! | `measure` | how many round trips, messages and packets a request costs |
 //! | `overload`, `disaster`, `backup`, `restore`, `standby`, `fuzz`, `scenarios` | overload, a lost majority, backups, bad input and scripted faults |
 
@@ -55,6 +55,8 @@ mod steps;
 mod ties;
 mod trace;
 mod upgrade;
+#[cfg(test)]
+mod wait_cycles;
 mod workload;
 
 use std::{

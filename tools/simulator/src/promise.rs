@@ -38,6 +38,8 @@ pub enum Promise {
     Answered,
     /// Offered too much, the cluster still serves most of what it could, and soon clears its backlog.
     Goodput,
+    /// With no fault and no surge, no attempts go on waiting for each other's locks in a cycle.
+    NoDeadlock,
     /// Once faults stop, the cluster becomes healthy, tidies up and its replicas agree.
     Recovers,
     /// No form of a new cluster version is used while a member could still run an older release.

@@ -4,6 +4,7 @@ mod bad_disks;
 mod client_routes;
 mod clocks;
 mod dead_coordinators;
+mod deadlocks;
 mod expiries;
 mod fenced_nodes;
 mod full_disks;
