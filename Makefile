@@ -3,7 +3,7 @@ BINARY ?= $(or $(CARGO_TARGET_DIR),target)/release/tallyport
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 STAGES = @scripts/stage --all $(MAKE) --no-print-directory --keep-going --jobs $(CORES) --file scripts/stages.mk CORES=$(CORES) $@
 
-.PHONY: build unprofiled dist demo docs faults defects audit test check setup rocksdb
+.PHONY: build unprofiled dist demo docs faults defects audit test check room setup rocksdb
 
 # The binary: target/release/tallyport, optimised for a profile of the workloads.
 build: unprofiled
@@ -39,12 +39,15 @@ audit: unprofiled
 	next=$(or $(NEXT),$$(scripts/next-release)) && tools/audit/check $(BINARY) $(AUDIT) -next "$$next"
 
 # Every check. CI runs exactly this.
-test: setup
+test: room setup
 	$(STAGES)
 
 # The checks that are quick enough to run after each edit.
 check: setup
 	$(STAGES)
+
+room:
+	@scripts/room
 
 setup:
 	@scripts/setup
