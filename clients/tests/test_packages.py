@@ -5,8 +5,10 @@ import os
 import re
 import ssl
 import subprocess
-from contextlib import ExitStack
+import sys
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 import redis
@@ -67,6 +69,40 @@ def test_the_tarball_makes_a_trade_and_has_a_page_for_every_command(dist, tmp_pa
         dev = start(stack, binary, *f"dev --port {port} --threads 2 --memory 256MiB".split(), cwd=tmp_path, stdout=subprocess.PIPE)
         assert any(line.startswith("ready") for line in dev.stdout)
         trade(port)
+
+
+@pytest.mark.parametrize("is_earlier_unit", [False, True])
+def test_the_packaged_node_serves_stored_data_under_its_units_filter(dist, tmp_path, is_earlier_unit):
+    output("dpkg-deb", "--extract", *dist.glob("*.deb"), tmp_path)
+    binary, unit = tmp_path / "usr/bin/tallyport", tmp_path / "lib/systemd/system/tallyport.service"
+    if is_earlier_unit:
+        unit.write_text("SystemCallFilter=@system-service\n")
+    wallets = {f"wallet:{number}": str(number) * 50 for number in range(5000)}
+    with ExitStack() as stack:
+        port = claim_ports(stack)
+        flags = f"--dir data --run-dir {stack.enter_context(TemporaryDirectory(dir='/dev/shm'))} --threads 2 --memory 256MiB"
+        flags += f" --listen 127.0.0.1:{port} --peer-listen 127.0.0.1:{port + 1}"
+        command = sys.executable, "-B", REPO / "tools/defects/unit_filter.py", unit, binary, "node", *flags.split()
+        host, client = ("--host", f"127.0.0.1:{port}"), redis.Redis("127.0.0.1", port, decode_responses=True)
+
+        def ask(request):
+            assert node.poll() is None, f"the node ended with status {node.returncode}"
+            with suppress(redis.RedisError):
+                return request()
+
+        node = start(stack, *command, cwd=tmp_path)
+        output(binary, "init", "--nodes", "1", "--shards", "4", *host)
+        eventually(lambda: ask(lambda: client.mset(wallets)))
+        node.terminate()
+        assert node.wait() == 0
+
+        node = start(stack, *command, cwd=tmp_path)
+        for key in list(wallets)[::10]:
+            assert eventually(lambda key=key: ask(lambda: client.get(key))) == wallets[key]
+        trade(port)
+        output(binary, "backup", "--to", tmp_path / "backup", *host)
+        node.terminate()
+        assert node.wait() == 0
 
 
 def test_lintian_passes_the_debian_package(dist):

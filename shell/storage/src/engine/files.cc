@@ -6,7 +6,12 @@
 // - Only so many blob files are open at once, however many RocksDB believes to be.
 // - Writes are counted, and those of compactions may be paced. See debt.rs.
 
+#ifdef __linux__
+#include <sched.h>
+#include <sys/prctl.h>
+#endif
 #include <sys/uio.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -72,17 +77,39 @@ constexpr size_t MOST_BYTES_AT_ONCE = 64 << 10;
 
 IOStatus would_wait() { return IOStatus::Busy(); }
 
+#ifdef __linux__
+// The C library has no name for this system call.
+constexpr long CACHESTAT = 451;
+
+// A service manager's filter may end a process for a call that it does not know. So a child tries the call
+// first, and leaves no core file. It shares the table of files, so that it keeps no lock alive.
+bool survives_cachestat() {
+  alignas(16) static char stack[64 << 10];
+  auto attempt = [](void*) {
+    prctl(PR_SET_DUMPABLE, 0);
+    syscall(CACHESTAT, -1, nullptr, nullptr, 0);
+    return 0;
+  };
+  int status;
+  pid_t child = clone(attempt, stack + sizeof stack, CLONE_FILES, nullptr);
+  return child > 0 && TEMP_FAILURE_RETRY(waitpid(child, &status, __WALL)) == child && status == 0;
+}
+
+// It is set before the first file is opened.
+bool may_call_cachestat = false;
+#endif
+
 // Returns whether the page cache had all of these bytes.
 bool read_cached([[maybe_unused]] int file, [[maybe_unused]] uint64_t offset,
                  [[maybe_unused]] iovec into) {
 #ifdef __linux__
   // Even a read that does not wait starts to fetch what is missing, and that can wait for the device's
-  // queue. So `cachestat` is asked first. The C library has no name for it.
-  constexpr long CACHESTAT = 451;
+  // queue. So `cachestat` is asked first.
   static const uint64_t page = getpagesize();
   uint64_t range[2] = {offset, into.iov_len}, counts[5];
   uint64_t pages = (offset + into.iov_len - 1) / page - offset / page + 1;
-  if (syscall(CACHESTAT, file, range, counts, 0) == 0 && counts[0] < pages) return false;
+  bool is_counted = may_call_cachestat && syscall(CACHESTAT, file, range, counts, 0) == 0;
+  if (is_counted && counts[0] < pages) return false;
   return preadv2(file, &into, 1, offset, RWF_NOWAIT) == static_cast<ssize_t>(into.iov_len);
 #else
   return false;
@@ -177,7 +204,11 @@ class BlobFile : public FSRandomAccessFile {
 };
 
 struct Files : FileSystemWrapper {
-  Files() : FileSystemWrapper(FileSystem::Default()) {}
+  Files() : FileSystemWrapper(FileSystem::Default()) {
+#ifdef __linux__
+    may_call_cachestat = survives_cachestat();
+#endif
+  }
 
   const char* Name() const override { return "TallyportFiles"; }
 
