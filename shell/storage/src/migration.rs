@@ -26,8 +26,8 @@ use crate::{
 
 /// Each released format, oldest first, with what turns it into the next. A format that only lacks
 /// some rows, files or variants of the next needs no conversion.
-const STEPS: [(u32, Option<Conversion>); 3] =
-    [(7, Some(format_7::CONVERSION)), (10, None), (11, None)];
+const STEPS: [(u32, Option<Conversion>); 4] =
+    [(7, Some(format_7::CONVERSION)), (10, None), (11, None), (12, None)];
 
 /// Turns the bytes of one format into those of the next. Each replica converts its own copy, at any
 /// place in the log, so the result must depend on nothing but the arguments.

@@ -9,17 +9,18 @@ The archive holds:
     stopped/node1..3   the same after those were sent again, and the nodes were stopped with SIGTERM
     backups/once       a backup
     backups/encrypted  another of the same data, with its key in backups/key
-    backups/followed   a continuous backup
+    backups/followed   a continuous backup, which has a base
     standby            a stopped standby of one node, which has followed part of that
     answers.json       commands, each with the release's reply; one character stands for one byte
 
 A fixture is written once, by the release that it is named after, and is never written again.
-The kill comes at a random moment, so `a_killed_fixture_has_unapplied_entries_and_open_intents` must
-pass before a new one is kept. Earlier fixtures were written by earlier forms of this script, and hold less.
+The kill comes at a random moment, so `a_killed_fixture_has_unapplied_entries_and_open_intents` and the
+tests of `upgrades/newest.rs` must pass before a new one is kept. Earlier fixtures were written by earlier forms of this script, and hold less.
 """
 
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -28,6 +29,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
@@ -46,10 +48,12 @@ STANDBY = f"{HOSTS[0]}:{PORT + 2}"
 CENTURY = 100 * 365 * 86400
 YEAR_2100 = "4102444800000"
 WALLETS = [f"wallet:{number}" for number in range(12)]
-SENDERS = 36
+SENDERS = 54
+CROWD = 27
 # Scripts are given as single words, since requests are split at spaces.
 COUNT = "return{redis.call('INCRBY',KEYS[1],ARGV[1]),'text',{1,2}}"
 MOVE = "redis.call('TIME')redis.call('HSET',KEYS[2],'n',redis.call('INCR',KEYS[1]))return(1)"
+LEND = "redis.call('INCR',KEYS[1])redis.call('HINCRBY',KEYS[2],'n',1)return(1)"
 LOADED = "return(ARGV[1])"
 EVERY_BYTE = "".join(map(chr, range(256)))
 
@@ -252,6 +256,43 @@ def outcomes(tag: str) -> dict[str, Request]:
     )
 
 
+def shared_clauses(sender: int) -> list[str]:
+    """These meet on a few keys, so that strings are delegated, keys are lent and collections get tails."""
+    return [
+        "SET banner:a lit SET banner:b lit SET banner:c lit",
+        f"EVAL {LEND} 2 fund purse:{sender} 0",
+        f"ADD sold:{sender} 1 ADD paid:{sender} 1 RPUSH outbox sale ZINCRBY sellers 1 {sender}",
+    ]
+
+
+def crowd(cluster: Cluster, tag: str) -> None:
+    """Has many clients send the transactions that share keys."""
+
+    def send(sender: int) -> None:
+        client, kinds = Client(cluster.root, HOSTS[sender % 3]), shared_clauses(sender)
+        for number in range(20):
+            id_ = f"019b76dc-{ord(tag[0]):02x}{sender:02x}-7cc3-98c4-dc0c0c07{number:04x}"
+            client.ask(f"TXN {id_} {kinds[sender // 3 % len(kinds)]}")
+
+    with ThreadPoolExecutor(CROWD) as pool:
+        list(pool.map(send, range(CROWD)))
+
+
+def make_base(cluster: Cluster, client: Client, backup: str) -> None:
+    """Follows with so many checkpoints that a base is due."""
+    follower = cluster.spawn(f"backup --to {backup} --follow --interval 5ms")
+    manifest = cluster.root / backup / "manifest.json"
+    time.sleep(2)
+    crowd(cluster, "based")
+    client.ask("HDEL cold:big f7; ZREM cold:big-board m7; RPUSH cold:big-queue based")
+    while not (manifest.exists() and json.loads(manifest.read_text())["layout"]["based"][0]):
+        assert follower.poll() is None
+        client.ask("INCR ticks")
+        time.sleep(0.02)
+    follower.terminate()
+    assert follower.wait() == 0
+
+
 def trade(sender: int, number: int) -> tuple[str, Request]:
     """The trades commute, so the data does not depend on which of them a crash interrupted."""
     id_ = f"trade-{sender}-{number}" if sender < SENDERS // 2 else timed_id(sender << 10 | number)
@@ -277,7 +318,7 @@ def trade(sender: int, number: int) -> tuple[str, Request]:
         f"RPUSH jobs:{me} x; LSET jobs:{me} 0 {number}; HINCRBY stats:{me} n 1",
         f"EVAL {MOVE} 2 turns:{me} state:{me}; SET mark:{me} {number}; ZADD best:{me} GT {number} a",
     ]
-    kinds = [f"TXN {id_} {clauses}" for clauses in transactions]
+    kinds = [f"TXN {id_} {clauses}" for clauses in transactions + shared_clauses(me)]
     kinds += [f"WATCH watched:{me}; MULTI; TXID {id_}; {body}; EXEC" for body in blocks]
     return id_, request(kinds[sender % len(kinds)])
 
@@ -300,8 +341,13 @@ def trade_until_killed(cluster: Cluster) -> tuple[dict[str, Exchange], dict[str,
     senders = [threading.Thread(target=send, args=[sender]) for sender in range(SENDERS)]
     for sender in senders:
         sender.start()
-    while len(answered) < 3 * SENDERS:
+    while len(answered) < 6 * SENDERS:
         time.sleep(0.001)
+    # After a pause, every sender's trade begins at the same moment.
+    for how, seconds in (signal.SIGSTOP, 0.05), (signal.SIGCONT, random.uniform(0.002, 0.012)):
+        for node in cluster.nodes:
+            node.send_signal(how)
+        time.sleep(seconds)
     cluster.stop(signal.SIGKILL)
     for sender in senders:
         sender.join()
@@ -329,6 +375,7 @@ def write(cluster: Cluster, stack: ExitStack) -> dict[str, object]:
         for commands in values(tag):
             client.ask(commands)
         settled.update({id_: client.ask(commands) for id_, commands in outcomes(tag).items()})
+        crowd(cluster, tag)
         time.sleep(3)
 
     # A restart moves what is written so far from the log to the engine's tables.
@@ -342,6 +389,7 @@ def write(cluster: Cluster, stack: ExitStack) -> dict[str, object]:
     (root / "backups/key").write_text("A" * 43 + "=\n")
     cluster.run("backup --to backups/encrypted --key-file backups/key")
 
+    make_base(cluster, client, "backups/followed")
     follower = cluster.spawn("backup --to backups/followed --follow")
     stack.callback(follower.kill)
     time.sleep(4)

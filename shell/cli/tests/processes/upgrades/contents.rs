@@ -23,7 +23,7 @@ pub struct Replica {
     record: ReplicaRecord,
     pub applied: Applied,
     pub entries: Vec<Entry>,
-    rows: Vec<Row>,
+    pub rows: Vec<Row>,
 }
 
 pub fn read(dir: &Path) -> Contents {
