@@ -20,7 +20,7 @@ def check():
     with Cluster(size=1, shards=1) as cluster:
         client = cluster.client()
         for phase in (CLAIM, FILL, FINISH):
-            reply = client("ARCHIVE", RESTORE + phase)
+            reply = client("ARCHIVE", "FORMAT", 5, RESTORE + phase)
             require("malformed" not in str(reply), "the orders in this script no longer decode")
         client("HGETALL", "h")
         time.sleep(2)

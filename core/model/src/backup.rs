@@ -36,6 +36,8 @@ use crate::{
     step::UnixMillis,
 };
 
+/// The format of the backups that this release writes. A command names it in each order to a node.
+pub const FORMAT: u8 = 5;
 /// About how many bytes of records one request copies. Trades wait while a worker decodes them.
 pub const CHANGES_BYTES: Threshold = Threshold::new(256 << 10, 600);
 

@@ -235,7 +235,7 @@ fn a_connection_that_has_not_logged_in_cannot_pile_up_input_or_replies() {
 fn only_an_admin_reaches_backups_and_retention_and_only_a_reader_of_all_keys_pins() {
     let mut harness = Harness::with("+@read +@write ~*");
     // The last is a well-formed order to report the retention.
-    for command in ["RETENTION", "RETENTION 1", r#"ARCHIVE "\x00\x08\x00""#] {
+    for command in ["RETENTION", "RETENTION 1", r#"ARCHIVE FORMAT 5 "\x00\x08\x00""#] {
         assert!(harness.say(command).starts_with("-NOPERM"), "{command}");
     }
     assert_eq!(harness.requests, []);

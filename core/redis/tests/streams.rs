@@ -362,7 +362,7 @@ fn a_long_command_can_arrive_a_byte_at_a_time() {
 #[test]
 fn a_large_reply_to_a_backup_takes_little_more_memory_than_its_size() {
     let (mut session, size) = (Session::new(1), 17 << 20);
-    session.receive(b"ARCHIVE \"\\x00\\x08\\x00\"\r\n", NOW);
+    session.receive(b"ARCHIVE FORMAT 5 \"\\x00\\x08\\x00\"\r\n", NOW);
     let (id, _) = session.poll(NOW).unwrap();
     let response = ControlResponse::Outputs(vec![Output::String(Blob::new(&vec![0; size]))]);
     session.respond(id, Response::Answer(Answer::Control(vec![response])));
@@ -569,7 +569,9 @@ fn an_order_that_would_grow_too_large_in_memory_is_refused() {
         let order = (None::<GroupId>, ControlRequest::Read(pin, vec![step.clone(); steps]));
         let order = codec::encode(&order);
         let parts = order.chunks(1 << 20);
-        let mut command = format!("*{}\r\n$7\r\nARCHIVE\r\n", 1 + parts.len()).into_bytes();
+        let mut command =
+            format!("*{}\r\n$7\r\nARCHIVE\r\n$6\r\nFORMAT\r\n$1\r\n5\r\n", 3 + parts.len())
+                .into_bytes();
         for part in parts {
             command.extend([format!("${}\r\n", part.len()).as_bytes(), part, b"\r\n"].concat());
         }

@@ -30,7 +30,7 @@ zones: true
 # whether it has moved. Without them, every new pod counts as a reboot.
 hostMounts: true
 
-# OnDelete leaves each restart to you.
+# OnDelete leaves each restart to you. An upgrade that stops the cluster needs it: see docs/runbook/upgrade.md.
 updateStrategy: RollingUpdate
 
 # Flags of `tallyport node`. The chart supplies the addresses, directories, zone and certificates.

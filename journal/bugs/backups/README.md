@@ -25,6 +25,7 @@
 | [late-lease](late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [lease-never-lapses](lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
 | [lost-hosts](lost-hosts.md) | A continuous backup or a feed stopped for good when the few nodes that it knew were gone, and the backup then answered SIGTERM with status 0. |
+| [mixed-releases-tear-sales](mixed-releases-tear-sales.md) | Each order now names its backup format, and a node refuses any other. |
 | [new-authority-stalls-backup](new-authority-stalls-backup.md) | A continuous backup read its authority once, and now takes up a new one. |
 | [partial-backup-late-commit](partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
@@ -80,3 +81,4 @@
 | [until-takes-later-cutoff](until-takes-later-cutoff.md) | `restore --until` could not undo a mistaken `RETENTION`, and it now takes the cutoff of the backup's first checkpoint. |
 | [backup-covers-no-period](backup-covers-no-period.md) | `restore --until` named a backwards period for a backup with one checkpoint, and it now says that there is none. |
 | [key-file-encodings](key-file-encodings.md) | A key file in Latin-1 changed with its line ending, and one in unmarked UTF-16 was the wrong key without a cause. |
+| [upgrade-spoils-way-back](upgrade-spoils-way-back.md) | A backup of an earlier format is no longer continued. |

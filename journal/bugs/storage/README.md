@@ -37,6 +37,7 @@
 | [parallel-commit-not-migrated](parallel-commit-not-migrated.md) | This bug is open: a node of `dffd4bf` that crashed with a parallel commit unfinished must run that release once more before it is upgraded. |
 | [power-cut-reused-log-file](power-cut-reused-log-file.md) | A file was overwritten before its new name was durable, so the next start called the directory damaged, and the folder is now synced first. |
 | [quota-stops-nodes](quota-stops-nodes.md) | RocksDB stopped for good when a quota ran out, and it now takes that for a full disk. |
+| [rolling-upgrade-strands-node](rolling-upgrade-strands-node.md) | A node now migrates nothing while a peer runs an earlier release. |
 | [salvage-drops-sound-writes](salvage-drops-sound-writes.md) | `salvage` ended a shard's log at its first damaged entry, and no command could read the sound writes after it, which it now lists. |
 | [salvage-withholds-sound-writes](salvage-withholds-sound-writes.md) | This bug is open: if a shard's last copy has a damaged log, the sound writes after the damage are only listed. |
 | [scrub-misses-its-period](scrub-misses-its-period.md) | The scrub was charged for whole names, of which tables store only a part, so a pass over collections outlasted its period. |
@@ -49,3 +50,4 @@
 | [salvage-listing-fills-disk](salvage-listing-fills-disk.md) | `salvage` failed and left the disk full if its listing did not fit, and now it succeeds and says how to get the listing elsewhere. |
 | [deletions-counted-in-rows](deletions-counted-in-rows.md) | Thirty small sets made a node rewrite its engine again and again, while large values that were most of its data gave nothing back, and now a deletion counts for the bytes that it frees. |
 | [deleted-rows-slow-scans](deleted-rows-slow-scans.md) | A page of `SCAN` and each poll of the index of expiries passed every deleted row in their way, and now the poll has an end and such rows are compacted away. |
+| [unit-kills-cold-reads](unit-kills-cold-reads.md) | A child process now tries `cachestat` before the node relies on it, and the unit makes an unknown call fail instead of killing. |

@@ -40,6 +40,7 @@ mod peers;
 mod resources;
 mod shared;
 mod system;
+mod upgrade;
 mod web;
 mod worker;
 
@@ -69,6 +70,8 @@ pub fn run(config: &Config) -> Result<()> {
     );
     worker::watchdog::log_panics();
     tallyport_redis::set_cpu_clock(system::rough_thread_cpu_time);
+    // mutant: migration_awaits_earlier_peers
+    upgrade::await_earlier_peers(config)?;
     let accepts_partial_transactions =
         acceptance::is_in_force(&config.dir, config.accepts_partial_transactions)
             .with_context(|| format!("cannot use --dir {}", config.dir.display()))?;

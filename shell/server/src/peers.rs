@@ -20,7 +20,7 @@ use std::io;
 
 pub use copy_throttle::{CopyBudget, CopyThrottle};
 pub use handshake::{AddressBook, PendingPeer};
-pub use identify::node_at;
+pub use identify::{node_at, runs_earlier_release};
 pub use names::resolve;
 pub use network::{Network, Plane};
 use tallyport_model::{NodeId, version::Version};

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// A build refuses a directory with a higher number, and [migrates](crate::migration) one with a lower.
-pub(crate) const FORMAT: u32 = 12;
+pub(crate) const FORMAT: u32 = 13;
 const MAGIC: &[u8] = b"tallyport\n";
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -166,6 +166,11 @@ impl Identity {
 pub fn node_of(path: &Path) -> Option<NodeId> {
     let (_, body) = read_identity(path).ok()??;
     Some(codec::decode::<Identity>(&body).ok()?.node)
+}
+
+/// Whether an earlier release wrote this directory, and could still open it.
+pub fn awaits_migration(path: &Path) -> io::Result<bool> {
+    Ok(read_identity(path)?.is_some_and(|(format, _)| format < FORMAT))
 }
 
 /// Returns the format and the encoded identity, or `None` if neither file passes its checksum.

@@ -74,7 +74,7 @@ use tallyport_model::{
 
 pub use crate::{
     config::Config,
-    directory::node_of,
+    directory::{awaits_migration, node_of},
     error::OpenError,
     evidence::BOOT_ID,
     evidence::default_run_dir,

@@ -1,7 +1,7 @@
 //! Pinned snapshots, and the operator's commands for backups and for old outcomes.
 
 use tallyport_model::{
-    ClusterId, codec,
+    ClusterId, backup, codec,
     control::{ControlRequest, ControlResponse, Retention, decode_order},
     request::{Answer, Request},
 };
@@ -24,12 +24,14 @@ pub const COMMANDS: &[Command] = &[
     Command::new("retention", -1, Keys::None, Alone(retention))
         .doc("[seconds]", "Returns or sets how long outcomes are kept. 0 means for ever."),
     Command::new("archive", -2, Keys::None, Alone(archive)).doc(
-        "[CLUSTER id] part...",
+        "FORMAT number [CLUSTER id] part...",
         "Carries the orders of tallyport backup and tallyport restore.",
     ),
 ];
 
 const NO_PIN: &str = "ERR no snapshot has begun on this connection";
+const OTHER_RELEASE: &str = "ERR this tallyport command and this node are of releases that cannot \
+    share a backup; use the command of the release that the node runs";
 const LEFT: &str =
     "SNAPSHOTLOST this cursor is from a snapshot, and this connection is in none; begin again";
 
@@ -119,6 +121,8 @@ pub fn reply_to_retention(client: &mut Client, set: Option<u32>, answer: Answer)
 /// An order may be longer than one argument can be, so it comes in parts.
 fn archive(client: &mut Client, arguments: Arguments) -> Result {
     client.access.require_admin()?;
+    // mutant: archive_names_its_format
+    let arguments = after_format(arguments)?;
     let is_bound = arguments.len() > 2 && is(&arguments[0], "cluster");
     let cluster = is_bound.then(|| parse_cluster(&arguments[1])).transpose()?;
     let parts = arguments.skip(if is_bound { 2 } else { 0 });
@@ -130,6 +134,14 @@ fn archive(client: &mut Client, arguments: Arguments) -> Result {
         request = Request::ForCluster(cluster, Box::new(request));
     }
     client.request(request, Awaited::Archive)
+}
+
+/// Orders carry stored rows, which a release of another format would keep and misread.
+fn after_format(arguments: Arguments) -> Result<Arguments> {
+    let is_ours = arguments.len() > 2
+        && is(&arguments[0], "format")
+        && integer(&arguments[1]) == Ok(backup::FORMAT.into());
+    is_ours.then(|| arguments.skip(2)).ok_or(OTHER_RELEASE.into())
 }
 
 fn parse_cluster(text: &[u8]) -> Result<ClusterId> {

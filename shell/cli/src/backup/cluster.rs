@@ -12,7 +12,7 @@ use tallyport_client::{
     redis::{self, FromRedisValue},
 };
 use tallyport_model::{
-    GroupId, codec,
+    GroupId, backup, codec,
     control::{ControlRequest, ControlResponse},
     placement::{Overview, Status},
     step::MAX_VALUE_BYTES,
@@ -254,6 +254,7 @@ impl Cluster {
     /// A request may be longer than one argument can be, so it is sent in parts.
     fn command(&self, shard: Option<GroupId>, control: &ControlRequest) -> redis::Cmd {
         let (mut command, encoded) = (redis::cmd("ARCHIVE"), codec::encode(&(shard, control)));
+        command.arg(("FORMAT", backup::FORMAT));
         command.arg(self.id.as_ref().map(|id| ("CLUSTER", id)));
         command.arg(encoded.chunks(MAX_VALUE_BYTES).collect::<Vec<_>>());
         command

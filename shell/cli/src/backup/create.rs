@@ -36,7 +36,6 @@ use super::{
     encryption::KeyFile,
     format_time,
     jobs::{Semaphore, Stage},
-    legacy,
     manifest::{self, MANIFEST, PARTIAL},
     patience::{Patience, Stopped, TIMEOUT},
     settings::Settings,
@@ -441,9 +440,14 @@ fn find_backup_to_resume(store: &Store, follow: bool) -> Result<Option<(Manifest
         ensure!(store.prepare()?, not_empty());
         return Ok(None);
     };
-    let manifest = legacy::upgrade_manifest(&stored.contents).with_context(not_empty)?;
-    // A backup of format 2 has no seals, so nothing could show that the cluster still continues it.
-    ensure!(manifest.seals.len() >= manifest.shards.len(), not_empty());
+    let format = manifest::version_of(&stored.contents).with_context(not_empty)?;
+    // mutant: earlier_backup_is_left_alone
+    ensure!(
+        format >= manifest::VERSION,
+        "{store} holds a backup of format {format}, which its own release could not restore if \
+         this one continued it; keep it as the way back, and give --to a new one"
+    );
+    let manifest = manifest::decode(&stored.contents).with_context(not_empty)?;
     ensure!(follow || manifest.checkpoints.is_none(), not_empty());
     Ok(Some((manifest, stored)))
 }

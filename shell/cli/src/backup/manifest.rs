@@ -3,10 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyport_backup::format::{Layout, Manifest};
-use tallyport_model::{SlotMap, codec};
+use tallyport_model::{SlotMap, backup, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
-const VERSION: u64 = 5;
+pub const VERSION: u64 = backup::FORMAT as u64;
 /// Its manifest differs only in having no [`Layout`].
 const PREVIOUS_VERSION: u64 = 4;
 /// The manifest's name.

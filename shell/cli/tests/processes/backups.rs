@@ -16,7 +16,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    harness::{Cluster, Process, Traffic, eventually, fails, succeeds, tallyport},
+    harness::{Cluster, Process, Traffic, archive, eventually, fails, succeeds, tallyport},
     nodes::Nodes,
     session::Session,
 };
@@ -404,7 +404,7 @@ fn a_damaged_backup_is_refused_and_an_interrupted_restore_is_finished_by_the_nex
     for phase in [RestorePhase::Claim, RestorePhase::Fill(Vec::new())] {
         let control = ControlRequest::Restore(manifest["backup"]["id"].as_u64().unwrap(), phase);
         let control = codec::encode(&(None::<GroupId>, control));
-        Client::new(target.hosts()).insist::<()>(redis::cmd("ARCHIVE").arg(control)).unwrap();
+        Client::new(target.hosts()).insist::<()>(archive().arg(control)).unwrap();
     }
     target.restart_dev();
     assert!(Session::open(target.host(0)).send("GET a").starts_with("-UNAVAILABLE"));

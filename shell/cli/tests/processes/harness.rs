@@ -422,3 +422,8 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         sleep(Duration::from_millis(50));
     }
 }
+
+/// The start of an order, as this build's commands send it.
+pub fn archive() -> redis::Cmd {
+    redis::cmd("ARCHIVE").arg(("FORMAT", tallyport_model::backup::FORMAT)).take()
+}

@@ -11,7 +11,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    harness::{Cluster, Process, Traffic, eventually, fails, succeeds},
+    harness::{Cluster, Process, Traffic, archive, eventually, fails, succeeds},
     session::{Session, had_no_effect},
 };
 
@@ -52,8 +52,7 @@ fn await_standby(standby: &Cluster) {
 
 fn first_shards_report(cluster: &Cluster) -> Box<RestoreReport> {
     let ask = codec::encode(&(Some(GroupId(0)), ControlRequest::Restore(0, RestorePhase::Report)));
-    let reply: Vec<u8> =
-        Client::new(cluster.hosts()).insist(redis::cmd("ARCHIVE").arg(&ask)).unwrap();
+    let reply: Vec<u8> = Client::new(cluster.hosts()).insist(archive().arg(&ask)).unwrap();
     match codec::decode::<Vec<_>>(&reply).unwrap().pop() {
         Some(ControlResponse::Restoring(report)) => report,
         other => panic!("{other:?}"),

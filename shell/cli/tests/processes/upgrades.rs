@@ -8,6 +8,8 @@
 mod contents;
 mod fixture;
 mod migration;
+mod mixed_releases;
+mod newest;
 
 use std::collections::BTreeSet;
 
@@ -23,18 +25,18 @@ use tallyport_model::{
 
 use self::fixture::{Fixture, NODES, answers, ask, expect_replies, unpack};
 use crate::{
-    harness::{Cluster, Process, eventually, tallyport},
+    harness::{Cluster, Process, archive, eventually, tallyport},
     session::Session,
 };
 
 /// The releases whose directories this build opens.
 const RELEASES: [&str; 5] = [NEWEST, FORMAT_11, "f4bd482c", MIGRATED[0], MIGRATED[1]];
-/// It is at cluster version 3, and only it has an encrypted backup.
-const NEWEST: &str = "0.3.0";
+/// It is at cluster version 3. Only it has shared keys, a backup's base and an encrypted backup.
+const NEWEST: &str = "46479ff47";
 /// It was at cluster version 2, and those before it at 1. They have no lists, sorted sets, split or standby.
 const FORMAT_11: &str = "b6749427";
 /// One for each older format. The second ran with `TALLYPORT_PARALLEL_COMMITS=never`.
-const MIGRATED: [&str; 3] = ["fd0a86f8", "dffd4bf", FORMAT_11];
+const MIGRATED: [&str; 4] = ["fd0a86f8", "dffd4bf", FORMAT_11, NEWEST];
 /// The same with `always`.
 const PARALLEL: &str = "dffd4bf-parallel";
 
@@ -64,7 +66,7 @@ fn a_cluster_that_an_earlier_release_formed_splits_and_stays_whole() {
             Lease { backup: manifest["backup"]["id"].as_u64().unwrap(), ..Lease::default() };
         let control = codec::encode(&(None::<GroupId>, ControlRequest::Lease(lapsed)));
         eventually("the lease to end", || {
-            redis::cmd("ARCHIVE").arg(&control).exec(&mut fixture.admin(1).0).ok()
+            archive().arg(&control).exec(&mut fixture.admin(1).0).ok()
         });
         for wallet in 0..6 {
             let output =

@@ -6,7 +6,7 @@ use mio::{Events, Poll, Token, net::TcpStream};
 use tallyport_model::NodeId;
 use tallyport_tls::NodeTls;
 
-use super::{AddressBook, LinkError, PendingPeer, resolve};
+use super::{AddressBook, LinkError, PendingPeer, frame, resolve};
 use crate::net::socket::Socket;
 
 /// An address that swallows packets delays a node's start by this much.
@@ -17,6 +17,11 @@ const NOBODY: NodeId = NodeId(0);
 /// Greets whoever is at `address`, and blocks until it has answered.
 pub fn node_at(address: &str, tls: Option<&NodeTls>) -> Option<NodeId> {
     greet(address, tls).ok()
+}
+
+/// Whether the node at `address` runs a release from before this one's messages.
+pub fn runs_earlier_release(address: &str, tls: Option<&NodeTls>) -> bool {
+    matches!(greet(address, tls), Err(LinkError::Format(format)) if format < frame::FORMAT)
 }
 
 fn greet(address: &str, tls: Option<&NodeTls>) -> Result<NodeId, LinkError> {

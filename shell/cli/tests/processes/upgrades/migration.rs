@@ -17,7 +17,7 @@ use super::{
 };
 use crate::harness::{Process, eventually};
 
-const FORMAT: u8 = 12;
+pub const FORMAT: u8 = 13;
 /// Where the format's number is in `IDENTITY`, after the magic.
 const FORMAT_AT: usize = 10;
 
@@ -43,13 +43,21 @@ fn refusal(fixture: &Fixture, node: usize) -> String {
 }
 
 /// The format that a release would find, which is that of the first identity that is whole.
-fn format_of(dir: &Path) -> u8 {
+pub fn format_of(dir: &Path) -> u8 {
     let identities = ["IDENTITY", "IDENTITY.copy"].map(|name| fs::read(dir.join(name)).unwrap());
     identities.iter().find(|it| !it.is_empty()).unwrap()[FORMAT_AT]
 }
 
+pub fn set_format(dir: &Path, format: u8) {
+    let mut identity = fs::read(dir.join("IDENTITY.copy")).unwrap();
+    identity[FORMAT_AT] = format;
+    identity.truncate(identity.len() - 8);
+    identity.extend(xxhash_rust::xxh3::xxh3_64(&identity).to_le_bytes());
+    fs::write(dir.join("IDENTITY"), identity).unwrap();
+}
+
 /// Every file of the log and the engine.
-fn data_files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn data_files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let files = ["log", "engine"].iter().flat_map(|store| fs::read_dir(dir.join(store)).unwrap());
     files.map(|file| file.unwrap().path()).map(|it| (it.clone(), fs::read(it).unwrap())).collect()
 }
@@ -142,11 +150,7 @@ fn a_format_that_has_no_migration_is_refused_untouched_with_the_way_forward() {
     let dir = fixture.path("stopped/node1");
     let backup = "take a backup with that release's `tallyport backup`";
     for (format, advice) in [(3, backup), (4, backup), (FORMAT + 1, "newer than this release")] {
-        let mut identity = fs::read(dir.join("IDENTITY.copy")).unwrap();
-        identity[FORMAT_AT] = format;
-        identity.truncate(identity.len() - 8);
-        identity.extend(xxhash_rust::xxh3::xxh3_64(&identity).to_le_bytes());
-        fs::write(dir.join("IDENTITY"), identity).unwrap();
+        set_format(&dir, format);
         let before = data_files(&dir);
         let complaint = refusal(&fixture, 1);
         assert!(complaint.contains(advice), "{complaint}");

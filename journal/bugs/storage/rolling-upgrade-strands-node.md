@@ -1,0 +1,17 @@
+# The package and the chart led into an upgrade that stranded a node
+
+A node now migrates nothing while a peer runs an earlier release.
+
+**Who found it.** An independent model's test of what the code assumes about the outside.
+
+**How it showed.** In `tools/defects/package_advises_rolling_upgrade.py`, an operator restarted one node, as the package said. It migrated, was refused by its peers, and could not go back. The chart's rolling update does the same, and so does a node that systemd restarts after the package has been replaced.
+
+**The cause.** The advice was wrong, but the harm came from the order of events. A node took the step that cannot be undone before it had asked any peer.
+
+**The fix.** A node whose directory has an earlier format first greets each address of `--join`. While one answers in an earlier format of messages, the node waits and says why. So the old binary can still take its place, and the node goes on by itself once the others have stopped. The package's advice now depends on the version that it replaces.
+
+**What is left.** Only `--join` is asked, since the stored map is in the log, which is not open yet. A node that names no running peer there migrates at once. The package's example and the chart both name three.
+
+**The cost.** An address that swallows packets delays the first start after an upgrade by half a second.
+
+**The tests.** `a_node_leaves_its_directory_alone_until_its_peers_of_an_earlier_release_have_stopped`, and `tools/defects/upgrade_there_and_back.py` on the real earlier releases.
