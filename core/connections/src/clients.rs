@@ -133,6 +133,8 @@ pub struct Clients<S> {
     audit_entries: Vec<(Option<SocketAddr>, AuditEntry)>,
     key_count: key_count::KeyCount,
     deliveries: VecDeque<Owed>,
+    /// The unsubscriptions that wait for held messages, and until when.
+    leavers: VecDeque<(Instant, Ticket)>,
     delivered_in_turn: usize,
     large_requests: LargeRequests,
     /// The last call that is known to have joined an earlier copy of itself.
@@ -179,6 +181,7 @@ impl<S: Stream> Clients<S> {
             large_page: None,
             key_count: Default::default(),
             deliveries: VecDeque::new(),
+            leavers: VecDeque::new(),
             delivered_in_turn: 0,
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,
@@ -537,7 +540,8 @@ impl<S: Stream> Clients<S> {
             [self.large_requests.recheck_at, self.look_at, self.key_count.deadline(), moving]
                 .into_iter()
                 .flatten();
-        self.timers.peek().map(|it| it.0.0).into_iter().chain(others).min()
+        let leaver = self.leavers.front().map(|it| it.0);
+        self.timers.peek().map(|it| it.0.0).into_iter().chain(others).chain(leaver).min()
     }
 
     /// Reads no more, and closes each connection once the commands that were read from it have been

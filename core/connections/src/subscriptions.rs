@@ -2,6 +2,7 @@
 //! and leaves a [`Delivery`] for each worker that has some.
 
 mod commit_order;
+mod held;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,9 +10,8 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, Instant, coverage,
-    pubsub::{Namespace, PubSubOp, Stage, Topic, TxnName},
-    request::Ticket,
+    Blob, Instant,
+    pubsub::{Namespace, PubSubOp, Stage, Topic},
     step::{Output, Reason},
 };
 use tallyport_node::Subscribers;
@@ -20,21 +20,13 @@ use tallyport_redis::{
     limits::{MAX_LISTED_CHANNELS, MAX_VALUE_BYTES},
 };
 
-use self::commit_order::CommitOrder;
-use crate::{
-    ClientLoad,
-    inbox::{Notice, lock},
-};
+use self::held::Held;
+use crate::{ClientLoad, inbox::lock};
 
 /// Every message is matched against all of a node's patterns.
 const MAX_PATTERNS: usize = 1024;
 /// Publishers are held back while undelivered messages would take this fraction of the clients' memory.
 const UNDELIVERED_DIVISOR: usize = 16;
-/// Subscribers are closed if the messages that wait for an earlier commit take this fraction of it.
-const HELD_DIVISOR: usize = 4;
-
-/// A gap at this time closes every subscriber.
-const ALWAYS: Instant = Instant(u64::MAX);
 
 /// The keys of some connections, by worker. Deliveries share each set, which is copied if it changes meanwhile.
 type Audience = BTreeMap<u16, Arc<BTreeSet<usize>>>;
@@ -43,11 +35,11 @@ type Audience = BTreeMap<u16, Arc<BTreeSet<usize>>>;
 pub(crate) struct Subscriptions {
     by_namespace: [BTreeMap<Blob, Audience>; 3],
     compiled: BTreeMap<Blob, Pattern>,
-    /// Notices for these workers, and about the memory that they take.
-    held: CommitOrder<(u16, Notice)>,
-    held_bytes: usize,
-    /// How many messages this node has been sent.
-    pub published: u64,
+    held: Held,
+    /// How many times connections have subscribed.
+    joined: u64,
+    /// How many times receivers have been chosen for a message.
+    pub numbered: u64,
 }
 
 /// One message for the subscribers that one worker has of one channel or pattern.
@@ -55,7 +47,7 @@ pub(crate) struct Delivery {
     pub subscription: Topic,
     pub channel: Blob,
     pub message: Blob,
-    /// How many messages came to this node before it.
+    /// How many times receivers had been chosen before these were.
     pub number: u64,
     pub receivers: Arc<BTreeSet<usize>>,
     /// Those with lower keys have been given it.
@@ -92,6 +84,7 @@ impl Subscriptions {
             .into_iter()
             .map(|it| Pattern::new(&it.name).map(|pattern| (it.name.clone(), pattern)));
         self.compiled.extend(compiled.collect::<Result<Vec<_>, _>>().map_err(|it| it.into_text())?);
+        self.joined += 1;
         for Topic { namespace, name } in topics {
             let audience = self.by_namespace[*namespace as usize].entry(name.clone()).or_default();
             Arc::make_mut(audience.entry(worker).or_default()).insert(key);
@@ -145,69 +138,6 @@ impl ClientLoad {
     pub fn topics(&self, namespace: Namespace) -> usize {
         lock(&self.subscriptions).by_namespace[namespace as usize].len()
     }
-
-    /// Removes some of a connection's subscriptions. Its worker is told so after every message that has counted it.
-    pub(crate) fn unsubscribe(&self, topics: &[Topic], worker: u16, key: usize, ticket: Ticket) {
-        let mut subscriptions = lock(&self.subscriptions);
-        topics.iter().for_each(|topic| subscriptions.remove(topic, worker, key));
-        subscriptions.held.push((worker, Notice::Unsubscribed(ticket)));
-        self.release(&mut subscriptions);
-    }
-
-    fn publish(
-        &self,
-        subscriptions: &mut Subscriptions,
-        (channel, message): (&Topic, &Blob),
-        txn: Option<TxnName>,
-    ) -> i64 {
-        let (mut count, mut held, mut bytes) = (0, Vec::new(), 0);
-        for topic in subscriptions.matching(channel) {
-            for (&worker, receivers) in subscriptions.audience(&topic) {
-                let delivery = Delivery {
-                    subscription: topic.clone(),
-                    channel: channel.name.clone(),
-                    message: message.clone(),
-                    number: subscriptions.published,
-                    receivers: receivers.clone(),
-                    next_key: 0,
-                };
-                (count, bytes) = (count + receivers.len() as i64, bytes + delivery.bytes_each());
-                held.push((worker, Notice::Deliver(delivery)));
-            }
-        }
-        subscriptions.published += 1;
-        subscriptions.held_bytes += bytes;
-        let mut is_in_order = true;
-        for notice in held {
-            match txn {
-                Some(name) => is_in_order &= subscriptions.held.push_for(name, notice),
-                None => subscriptions.held.push(notice),
-            }
-        }
-        if !is_in_order {
-            coverage::reached("a transaction was announced too late to be put in order");
-            self.note_gap(ALWAYS);
-        }
-        count
-    }
-
-    /// Passes to the workers all that waits for no earlier commit. To hold the publishers back instead of closing
-    /// the subscribers would hold back that commit too.
-    fn release(&self, subscriptions: &mut Subscriptions) {
-        let Subscriptions { held, held_bytes, .. } = subscriptions;
-        held.release(|(worker, notice)| {
-            if let Notice::Deliver(delivery) = &notice {
-                *held_bytes -= delivery.bytes_each();
-                self.undelivered.fetch_add(delivery.bytes(), Relaxed);
-            }
-            self.notify(worker, notice);
-        });
-        if *held_bytes > self.max_buffered / HELD_DIVISOR {
-            self.note_gap(ALWAYS);
-            held.end_all(None);
-            self.release(subscriptions);
-        }
-    }
 }
 
 impl Subscribers for ClientLoad {
@@ -224,16 +154,16 @@ impl Subscribers for ClientLoad {
                 PubSubOp::Txn(name, Stage::Publish(channel, message)) => {
                     self.publish(subscriptions, (channel, message), Some(*name))
                 }
-                PubSubOp::Txn(name, Stage::Announce(slots)) => {
-                    subscriptions.held.announce(*name, slots);
+                PubSubOp::Txn(name, Stage::Announce(reach)) => {
+                    subscriptions.held.order.announce(*name, reach);
                     0
                 }
                 PubSubOp::Txn(name, Stage::Commit { rank, is_late }) => {
-                    subscriptions.held.commit(*name, *rank, *is_late);
+                    subscriptions.held.order.commit(*name, *rank, *is_late);
                     0
                 }
                 PubSubOp::Txn(name, Stage::End) => {
-                    subscriptions.held.end(*name);
+                    subscriptions.held.order.end(*name);
                     0
                 }
                 PubSubOp::Receivers(channel) => {
@@ -252,11 +182,13 @@ impl Subscribers for ClientLoad {
 
     fn give_up_on(&self, sender: u64) {
         let mut subscriptions = lock(&self.subscriptions);
-        subscriptions.held.end_all(Some(sender));
+        subscriptions.held.order.end_all(Some(sender));
         self.release(&mut subscriptions);
     }
 
     fn note_gap(&self, at: Instant) {
-        (0..self.connections.len() as u16).for_each(|worker| self.notify(worker, Notice::Gap(at)));
+        let mut subscriptions = lock(&self.subscriptions);
+        subscriptions.seal();
+        self.close_subscribers(at);
     }
 }

@@ -29,6 +29,7 @@
 | [large-between-waits](large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
 | [large-blocks-stay-stale](large-blocks-stay-stale.md) | After a standstill, a connection that kept sending blocks of over 4 KiB was neither served nor closed. |
 | [large-replies-renew-deadlines](large-replies-renew-deadlines.md) | A reply that filled the socket for an instant gave every command behind it a whole new deadline, so a short pipeline could be answered far later than 3 seconds after it was read. |
+| [last-message-is-not-last-write](last-message-is-not-last-write.md) | Scripts at leaders are now announced for every slot, a script that only reads is ranked, and a new subscriber gets the messages that are held. |
 | [late-after-stutter](late-after-stutter.md) | A node that stood still for one to two seconds while a stale backlog was arriving took that time for its client's silence, and the rest for new. |
 | [late-backlog](late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
 | [late-behind-proxy](late-behind-proxy.md) | A proxy that decrypted a slow client's abandoned backlog handed it to a resumed node in whole commands, which the node took for new and ran. |
@@ -117,9 +118,11 @@
 | [stuck-on-cut-off-node](stuck-on-cut-off-node.md) | A stock cluster client that read and traded was never redirected, so it stayed with a node that was cut off. |
 | [subscriber-before-joining](subscriber-before-joining.md) | A node confirmed subscriptions before it was a member, and it now closes those subscribers when it gets its first map. |
 | [subscriber-sleeps-through](subscriber-sleeps-through.md) | A node whose clocks had stopped dated a missed message before its subscriptions, and so closed none of them. |
+| [ticket-wraps-into-workers-own](ticket-wraps-into-workers-own.md) | A caller's tickets now wrap below those that a worker keeps for itself. |
 | [tls-pipeline-paid-twice](tls-pipeline-paid-twice.md) | After a pause, the segments of a TLS record passed for the commands of many callers, so the node hung up and redis-py repeated its writes. |
 | [unlisted-library-pays-twice](unlisted-library-pays-twice.md) | A node that was cut off trusted every library but two to resend only what was unanswered, and it now trusts only those that it knows. |
 | [unsubscribe-drops-messages](unsubscribe-drops-messages.md) | A subscriber that unsubscribed lost the messages that its worker had yet to deliver, although `PUBLISH` had counted it for each. |
+| [unsubscribe-waits-for-dead-node](unsubscribe-waits-for-dead-node.md) | It now waits only for messages that have counted its connection, and for 2.5 seconds at most. |
 | [vanished-clients-stay](vanished-clients-stay.md) | A client whose machine had vanished stayed for 16 minutes, since the keepalive's probes were left to the kernel. |
 | [waiter-behind-lost-shard](waiter-behind-lost-shard.md) | Pops that also named a lost shard were refused one after another, so a pop behind 600 of them left a job on a healthy shard for 20 seconds. |
 | [waiter-gets-wrong-type](waiter-gets-wrong-type.md) | A pop that waited for two lists got `WRONGTYPE` if the first became a string and the second got an element. |

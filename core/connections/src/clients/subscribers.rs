@@ -1,6 +1,6 @@
 //! Gives published messages to a worker's subscribers, and closes any that cannot be given them all.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tallyport_model::{Instant, Threshold, coverage, pubsub::Topic, request::Ticket};
 use tallyport_redis::{Response, limits::BUFFER_BYTES};
@@ -12,6 +12,11 @@ use crate::{Stream, inbox::lock, subscriptions::Delivery};
 const BYTES_PER_TURN: Threshold = Threshold::new(1 << 20, 200);
 /// A subscriber is closed if it has left this much untaken.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
+
+/// One that unsubscribes is closed if a message that has counted it is held for this much longer.
+const MAX_LEAVING_TIME: Duration = Duration::from_millis(2500);
+const MESSAGES_HELD: &str =
+    "UNAVAILABLE some of this subscriber's messages are held up, so it is closed";
 
 /// What a worker has yet to give its subscribers, in order.
 pub(super) enum Owed {
@@ -30,7 +35,9 @@ impl<S: Stream> Clients<S> {
     ) {
         let key = self.key_of(ticket).expect("it has just asked");
         if !is_adding {
-            self.load.unsubscribe(topics, self.worker, key, ticket);
+            if self.load.unsubscribe(topics, (self.worker, key), ticket) {
+                self.leavers.push_back((now + MAX_LEAVING_TIME, ticket));
+            }
             self.take_notices(now);
             return self.deliver_messages();
         }
@@ -38,10 +45,20 @@ impl<S: Stream> Clients<S> {
         let added = subscriptions.add(topics, self.worker, key);
         if self.connections[key].session.subscriptions().next().is_none() {
             self.connections[key].subscribed_at = now;
-            self.connections[key].first_message = subscriptions.published;
+            self.connections[key].first_message = subscriptions.numbered;
         }
         drop(subscriptions);
         self.respond(ticket, added.map_or_else(Response::Refused, |()| Response::Done));
+    }
+
+    /// Closes those that can no longer have both their messages and their response in time.
+    pub(super) fn close_late_leavers(&mut self, now: Instant) {
+        while let Some((_, ticket)) = self.leavers.pop_front_if(|(due, _)| *due <= now) {
+            if let Some(key) = self.key_of(ticket) {
+                self.close_subscriber(key);
+                self.respond(ticket, Response::Refused(MESSAGES_HELD.into()));
+            }
+        }
     }
 
     pub(super) fn drop_subscriptions(&self, key: usize) {

@@ -89,6 +89,7 @@ impl<S: Stream> Clients<S> {
     ) -> bool {
         self.take_notices(now);
         self.deliver_messages();
+        self.close_late_leavers(now);
         if let Some(slots) = worker.slots().filter(|it| !it.is_clone_of(&self.slots)) {
             self.slots = slots.clone();
         }

@@ -4,6 +4,8 @@
 //! that its messages come, the node has heard of every transaction that can have committed before it. The messages
 //! wait until those of them that share a slot with it have ended, and follow the ones with lower timestamps.
 //!
+//! One that may find keys [anywhere](Reach::Anywhere) counts as sharing a slot with every other.
+//!
 //! Everything else keeps its order of arrival, and so waits behind them. That keeps each connection's messages
 //! in order, since a transaction passes only what has arrived after it was announced.
 
@@ -11,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tallyport_model::{
     HashMap, Slot, coverage,
-    pubsub::{Rank, TxnName},
+    pubsub::{Rank, Reach, TxnName},
 };
 
 #[cfg(doc)]
@@ -20,28 +22,59 @@ use tallyport_model::pubsub::Stage;
 /// Transactions are numbered as their announcements arrive.
 type Serial = u64;
 
+/// A group of transactions. Each is in some lanes, and is ordered after the members of some.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Lane {
+    Slot(Slot),
+    /// Those that may find keys anywhere.
+    Roaming,
+    /// All that have keys.
+    Every,
+}
+
 /// Items that are on their way to subscribers.
 pub(crate) struct CommitOrder<T> {
     /// The transactions that their publishers have yet to end.
     names: BTreeMap<TxnName, Serial>,
     /// Those, and the ones that still have items.
     txns: HashMap<Serial, Txn<T>>,
-    uncommitted: BTreeSet<(Slot, Serial)>,
-    committed: BTreeSet<(Slot, Rank, Serial)>,
-    /// For each slot, the highest rank that has had an item.
-    highest: HashMap<Slot, Rank>,
+    uncommitted: BTreeSet<(Lane, Serial)>,
+    committed: BTreeSet<(Lane, Rank, Serial)>,
+    /// For each lane, the highest rank that has had an item.
+    highest: HashMap<Lane, Rank>,
     queue: VecDeque<Place<T>>,
     next_serial: Serial,
 }
 
 struct Txn<T> {
-    slots: Vec<Slot>,
+    reach: Reach,
     rank: Option<Rank>,
     /// Whether it may have started before its announcement arrived.
     is_late: bool,
+    /// Whether a later commit's items came before its own.
+    is_overtaken: bool,
     items: Vec<T>,
     has_place: bool,
     has_ended: bool,
+}
+
+/// The lanes of a transaction's slots, and then one more.
+fn lanes(reach: &Reach, more: Lane) -> impl Iterator<Item = Lane> {
+    let (slots, is_roaming) = match reach {
+        Reach::Slots(slots) => (&slots[..], false),
+        Reach::Anywhere => (&[][..], true),
+    };
+    let roaming = [Lane::Roaming, Lane::Every].into_iter().filter(move |_| is_roaming);
+    slots.iter().map(|&it| Lane::Slot(it)).chain(slots.first().map(|_| more)).chain(roaming)
+}
+
+fn own_lanes(reach: &Reach) -> impl Iterator<Item = Lane> {
+    lanes(reach, Lane::Every)
+}
+
+/// The lanes whose members may share a key with it.
+fn rival_lanes(reach: &Reach) -> impl Iterator<Item = Lane> {
+    lanes(reach, Lane::Roaming)
 }
 
 enum Place<T> {
@@ -61,14 +94,15 @@ impl<T> Default for CommitOrder<T> {
 }
 
 impl<T> CommitOrder<T> {
-    pub fn announce(&mut self, name: TxnName, slots: &[Slot]) {
+    pub fn announce(&mut self, name: TxnName, reach: &Reach) {
         self.end(name);
-        let (serial, slots, items) = (self.next_serial, slots.to_vec(), Vec::new());
+        let serial = self.next_serial;
         self.next_serial += 1;
         self.names.insert(name, serial);
-        self.uncommitted.extend(slots.iter().map(|&slot| (slot, serial)));
-        let txn =
-            Txn { slots, rank: None, is_late: false, items, has_place: false, has_ended: false };
+        self.uncommitted.extend(own_lanes(reach).map(|lane| (lane, serial)));
+        let (rank, is_late, is_overtaken, items, has_place, has_ended) = Default::default();
+        let reach = reach.clone();
+        let txn = Txn { reach, rank, is_late, is_overtaken, items, has_place, has_ended };
         self.txns.insert(serial, txn);
     }
 
@@ -76,9 +110,9 @@ impl<T> CommitOrder<T> {
         let Some(&serial) = self.names.get(&name) else { return };
         let Some(txn) = self.txns.get_mut(&serial).filter(|it| it.rank.is_none()) else { return };
         (txn.rank, txn.is_late) = (Some(rank), is_late);
-        for &slot in &txn.slots {
-            self.uncommitted.remove(&(slot, serial));
-            self.committed.insert((slot, rank, serial));
+        for lane in own_lanes(&txn.reach) {
+            self.uncommitted.remove(&(lane, serial));
+            self.committed.insert((lane, rank, serial));
         }
     }
 
@@ -97,17 +131,24 @@ impl<T> CommitOrder<T> {
             return false;
         };
         txn.items.push(item);
-        if std::mem::replace(&mut txn.has_place, true) {
-            return true;
+        if !std::mem::replace(&mut txn.has_place, true) {
+            self.queue.push_back(Place::Txn { serial, horizon: self.next_serial });
+            txn.is_overtaken =
+                rival_lanes(&txn.reach).any(|it| self.highest.get(&it) > Some(&rank));
+            for lane in own_lanes(&txn.reach) {
+                self.highest.entry(lane).and_modify(|it| *it = rank.max(*it)).or_insert(rank);
+            }
         }
-        self.queue.push_back(Place::Txn { serial, horizon: self.next_serial });
-        let mut is_overtaken = false;
-        for &slot in &txn.slots {
-            let highest = self.highest.entry(slot).or_insert(rank);
-            is_overtaken |= *highest > rank;
-            *highest = rank.max(*highest);
-        }
-        !(txn.is_late && is_overtaken)
+        !(txn.is_late && txn.is_overtaken)
+    }
+
+    /// All that is held, in no order.
+    pub fn items(&self) -> impl Iterator<Item = &T> {
+        let plain = self.queue.iter().filter_map(|place| match place {
+            Place::Item(item) => Some(item),
+            Place::Txn { .. } => None,
+        });
+        plain.chain(self.txns.values().flat_map(|txn| &txn.items))
     }
 
     /// The transaction has no further item, whether or not it has committed.
@@ -126,11 +167,11 @@ impl<T> CommitOrder<T> {
     }
 
     fn remove(&mut self, serial: Serial) {
-        let Some(Txn { slots, rank, .. }) = self.txns.remove(&serial) else { return };
-        for slot in slots {
+        let Some(Txn { reach, rank, .. }) = self.txns.remove(&serial) else { return };
+        for lane in own_lanes(&reach) {
             match rank {
-                Some(rank) => self.committed.remove(&(slot, rank, serial)),
-                None => self.uncommitted.remove(&(slot, serial)),
+                Some(rank) => self.committed.remove(&(lane, rank, serial)),
+                None => self.uncommitted.remove(&(lane, serial)),
             };
         }
     }
@@ -171,14 +212,14 @@ impl<T> CommitOrder<T> {
 
     /// A transaction whose items must go before this one's, if any must. It is `None` while that cannot be told.
     fn predecessor(&self, serial: Serial, horizon: Serial) -> Option<Option<Serial>> {
-        let Txn { slots, rank, .. } = &self.txns[&serial];
+        let Txn { reach, rank, .. } = &self.txns[&serial];
         let rank = rank.expect("it has committed");
-        for &slot in slots {
+        for lane in rival_lanes(reach) {
             // mutant: messages_wait_for_earlier_commits
-            if self.uncommitted.range((slot, 0)..(slot, horizon)).next().is_some() {
+            if self.uncommitted.range((lane, 0)..(lane, horizon)).next().is_some() {
                 return None;
             }
-            let mut lower = self.committed.range((slot, Rank::default(), 0)..(slot, rank, serial));
+            let mut lower = self.committed.range((lane, Rank::default(), 0)..(lane, rank, serial));
             if let Some(&(.., earlier)) = lower.find(|&&(.., it)| it < horizon) {
                 return Some(Some(earlier));
             }
@@ -194,15 +235,18 @@ mod tests {
     use super::*;
 
     /// Plays words such as `a+12`, which announces `a` on slots 1 and 2, `a@5`, which commits it at 5 with one
-    /// item and ends it, `a-`, which aborts it, and `x`, which is a plain item. A `!` marks a late announcement.
+    /// item and ends it, `a-`, which aborts it, and `x`, which is a plain item. A `!` marks a late announcement,
+    /// and `a*` announces one that may find keys anywhere.
     fn play(words: &str) -> String {
         let (mut order, mut heard) = (CommitOrder::default(), String::new());
         for word in words.split(' ').map(str::as_bytes) {
             let (name, item) = (TxnName { sender: word[0].into(), number: 0 }, char::from(word[0]));
             match &word[1..] {
                 [] => order.push(item),
+                [b'*'] => order.announce(name, &Reach::Anywhere),
                 [b'+', slots @ ..] => {
-                    order.announce(name, &Vec::from_iter(slots.iter().map(|&it| Slot(it.into()))));
+                    let slots = slots.iter().map(|&it| Slot(it.into()));
+                    order.announce(name, &Reach::Slots(slots.collect()));
                 }
                 [b'-'] => order.end_all(Some(name.sender)),
                 [mark, at] => {
@@ -231,6 +275,15 @@ mod tests {
         assert_eq!(play("a+1 b+2 b@2 x"), "bx");
         assert_eq!(play("a+1 b+1 b@2 c+1 a@1"), "ab");
         assert_eq!(play("a+1 b+12 c+2 c@3 b@2 a@1"), "abc");
+    }
+
+    #[test]
+    fn a_transaction_that_may_find_keys_anywhere_is_in_order_with_all_that_have_keys() {
+        assert_eq!(play("a* b+1 b@2 a@1"), "ab");
+        assert_eq!(play("a+1 b* b@2 a@1"), "ab");
+        assert_eq!(play("a* b* b@2 a@1"), "ab");
+        assert_eq!(play("a+ b* b@2 a@1"), "ba");
+        assert_eq!(play("b+1 b@2 a* a!1"), "b?a");
     }
 
     #[test]

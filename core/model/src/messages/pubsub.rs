@@ -54,11 +54,20 @@ pub struct TxnName {
     pub number: u64,
 }
 
-/// What nodes are told of such a transaction, in this order. One that fails has only the first and the last.
+/// Where a transaction's keys can be.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// In these slots.
+    Slots(Vec<Slot>),
+    /// It finds some of them only as it runs.
+    Anywhere,
+}
+
+/// What nodes are told of a transaction that publishes, in this order. One that fails has only the first and the last.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
-    /// It has keys in these slots, and starts once this round has ended.
-    Announce(Vec<Slot>),
+    /// It starts once this round has ended.
+    Announce(Reach),
     /// It has taken effect.
     Commit {
         /// When.
@@ -86,8 +95,8 @@ impl PubSubOp {
     pub fn size(&self) -> usize {
         size_of::<PubSubOp>()
             + match self {
-                PubSubOp::Txn(_, Stage::Announce(slots)) => size_of_val(&slots[..]),
-                PubSubOp::Txn(_, Stage::Commit { .. } | Stage::End) => 0,
+                PubSubOp::Txn(_, Stage::Announce(Reach::Slots(slots))) => size_of_val(&slots[..]),
+                PubSubOp::Txn(_, Stage::Announce(_) | Stage::Commit { .. } | Stage::End) => 0,
                 PubSubOp::Publish(topic, message)
                 | PubSubOp::Txn(_, Stage::Publish(topic, message)) => {
                     topic.name.len() + message.len()

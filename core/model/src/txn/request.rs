@@ -23,6 +23,11 @@ use crate::{
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
+impl Ticket {
+    /// A worker takes the tickets from this one up for its own requests, so its callers keep below it.
+    pub const FIRST_INTERNAL: Ticket = Ticket(1 << 63);
+}
+
 /// A request to a coordinator. Each gets exactly one [`Answer`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Request {

@@ -14,9 +14,6 @@ use tallyport_model::{
 
 use crate::limits::doubts::READ_INTERVAL;
 
-/// No driver's tickets come near these.
-const FIRST_TICKET: u64 = u64::MAX << 32;
-
 pub(crate) struct Doubts {
     /// For how long an anchor accepts an attempt.
     max_attempt_age: Duration,
@@ -43,7 +40,7 @@ impl Doubts {
     /// Whether this ticket is one of these reads', and no client's.
     #[inline]
     pub fn owns(ticket: Ticket) -> bool {
-        ticket.0 >= FIRST_TICKET
+        ticket >= Ticket::FIRST_INTERNAL
     }
 
     /// The coordinator has just given up a transaction with this key, and will begin no further attempt.
@@ -67,7 +64,7 @@ impl Doubts {
         self.next_reads = now + READ_INTERVAL;
         let read = |(_, key): (Instant, Blob)| {
             self.serial = self.serial.wrapping_add(1);
-            let ticket = Ticket(FIRST_TICKET + u64::from(self.serial));
+            let ticket = Ticket(Ticket::FIRST_INTERNAL.0 + u64::from(self.serial));
             self.reading.insert(ticket, key.clone());
             let step = Step { key, op: Op::Exists { field: None }, position: 0, answered: true };
             (ticket, Request::Read([step].into()))

@@ -11,11 +11,11 @@ use std::{
 };
 
 use tallyport_model::{
-    Address, Blob, Endpoint, HashMap, Instant, NodeId, Slot, Timestamp, coverage,
+    Address, Blob, Endpoint, HashMap, Instant, NodeId, Timestamp, coverage,
     placement::ShardMap,
-    pubsub::{Message, PubSubOp, Rank, RoundId, Stage, TxnName},
+    pubsub::{Message, PubSubOp, Rank, Reach, RoundId, Stage, TxnName},
     request::{Answer, Outcome, Request, Ticket},
-    step::{Output, OutputRef},
+    step::{Op, Output, OutputRef, Step},
 };
 
 use super::{Doubts, heartbeat_interval, tally::Tally};
@@ -218,7 +218,7 @@ impl Publisher {
                 let name = TxnName { sender: self.id.sender, number: self.announced };
                 let key = Doubts::key_of(&request);
                 self.uncommitted.insert(ticket, Uncommitted { name, ops, memo, key, begun });
-                let announcement = PubSubOp::Txn(name, Stage::Announce(slots_of(&request)));
+                let announcement = PubSubOp::Txn(name, Stage::Announce(reach_of(&request)));
                 self.enqueue(ticket, vec![announcement], begun, now).request =
                     Some(Request::Continuation { begun, is_pipelined, is_low_priority, request });
             }
@@ -557,10 +557,20 @@ impl Peer {
     }
 }
 
-/// The slots of a transaction's keys. A read of a pinned snapshot is ordered with nothing.
-fn slots_of(request: &Request) -> Vec<Slot> {
-    let (Request::Read(steps) | Request::Write { steps, .. }) = request else { return Vec::new() };
-    Vec::from_iter(BTreeSet::from_iter(steps.iter().map(|step| step.slot())))
+/// Where a transaction's keys can be. A read of a pinned snapshot is ordered with nothing.
+fn reach_of(request: &Request) -> Reach {
+    let (Request::Read(steps) | Request::Write { steps, .. }) = request else {
+        return Reach::Slots(Vec::new());
+    };
+    // A script at a leader may use keys that it has not declared. One with none only tells the time.
+    let roams = |step: Step| {
+        matches!(step.op, Op::Keyspace(_)) || step.script().is_some_and(|it| !it.keys.is_empty())
+    };
+    // mutant: script_is_announced_everywhere
+    if steps.iter().any(|step| step.is_rare() && roams(step.to_step())) {
+        return Reach::Anywhere;
+    }
+    Reach::Slots(Vec::from_iter(BTreeSet::from_iter(steps.iter().map(|step| step.slot()))))
 }
 
 /// The ops that carry the messages of a transaction that has taken effect.

@@ -519,7 +519,11 @@ impl ReadModifyWrite {
         let mut steps = std::mem::take(&mut self.plan.steps);
         steps.extend_from_slice(&self.block.plan.steps[self.copied..]);
         // A lone command that does nothing took effect when it read.
-        if !self.block.open && steps.iter().all(|step| matches!(step.op, Op::Unchanged { .. })) {
+        let is_silent = self.read_phase().publications.messages.is_empty();
+        if !self.block.open
+            && is_silent
+            && steps.iter().all(|step| matches!(step.op, Op::Unchanged { .. }))
+        {
             steps.clear();
         }
         Ok(self.block.conclude(steps.into(), self.block.reply_formats.clone()))

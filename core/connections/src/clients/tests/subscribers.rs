@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Slot,
-    pubsub::{Namespace, PubSubOp, Rank, Stage, Topic, TxnName},
+    pubsub::{Namespace, PubSubOp, Rank, Reach, Stage, Topic, TxnName},
     request::Outcome,
 };
 use tallyport_node::Subscribers;
@@ -92,7 +92,7 @@ fn a_subscriber_gets_no_message_that_was_held_for_a_closed_one_with_its_key() {
     let mut node = Node::new(usize::MAX);
     let load = node.clients.load.clone();
     let op = |sender, stage| PubSubOp::Txn(TxnName { sender, number: 1 }, stage);
-    let announce = |sender| op(sender, Stage::Announce(vec![Slot(1)]));
+    let announce = |sender| op(sender, Stage::Announce(Reach::Slots(vec![Slot(1)])));
     let commit_late = |at| {
         let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
         let rank = Rank { at: Timestamp(at), is_read: false };
@@ -125,4 +125,71 @@ fn a_subscriber_gets_no_message_that_was_held_for_a_closed_one_with_its_key() {
     let third = "*3\r\n$7\r\nmessage\r\n$4\r\nnews\r\n$1\r\n3\r\n";
     assert_eq!(second.replies(), format!("{subscribed}{third}"));
     assert!(!second.is_finished());
+}
+
+fn announcement(at: u64) -> PubSubOp {
+    PubSubOp::Txn(TxnName { sender: at, number: 1 }, Stage::Announce(Reach::Slots(vec![Slot(1)])))
+}
+
+/// The transaction commits at this time, which it publishes as the price.
+fn price(at: u64) -> [PubSubOp; 3] {
+    let topic = Topic { namespace: Namespace::Channel, name: "price".into() };
+    let commit = Stage::Commit { rank: Rank { at: Timestamp(at), is_read: false }, is_late: false };
+    [commit, Stage::Publish(topic, at.to_string().as_str().into()), Stage::End]
+        .map(|stage| PubSubOp::Txn(TxnName { sender: at, number: 1 }, stage))
+}
+
+fn prices_in(replies: &str) -> String {
+    replies.split("message\r\n$5\r\nprice\r\n$1\r\n").skip(1).map(|it| &it[..1]).collect()
+}
+
+#[test]
+fn a_new_subscriber_that_hears_a_commit_hears_all_later_ones_or_is_closed() {
+    for has_gap in [false, true] {
+        let mut node = Node::new(usize::MAX);
+        let load = node.clients.load.clone();
+        load.serve(&[1, 2].map(announcement));
+        load.serve(&price(2));
+        if has_gap {
+            load.note_gap(Instant(0));
+            node.clients.take_notices(Instant(0));
+        }
+        let client = node.connect();
+        client.peer.send("SUBSCRIBE price\r\n");
+        serve(&mut node);
+        load.serve(&price(1));
+        serve(&mut node);
+        assert_eq!(client.is_finished(), has_gap);
+        assert!(has_gap || prices_in(&client.replies()) == "12", "{}", client.replies());
+    }
+}
+
+#[test]
+fn a_subscriber_that_leaves_waits_only_for_its_own_held_messages_and_not_for_ever() {
+    for is_released in [true, false] {
+        let mut node = Node::new(usize::MAX);
+        let load = node.clients.load.clone();
+        let [buyer, chatter] = ["price", "chat"].map(|channel| {
+            let client = node.connect();
+            client.peer.send(format!("SUBSCRIBE {channel}\r\n"));
+            client
+        });
+        serve(&mut node);
+        load.serve(&[1, 2].map(announcement));
+        load.serve(&price(2));
+        [&buyer, &chatter].iter().for_each(|client| client.peer.send("UNSUBSCRIBE\r\n"));
+        serve(&mut node);
+        assert!(chatter.replies().contains("unsubscribe") && !buyer.replies().contains("unsub"));
+        if is_released {
+            load.give_up_on(1);
+            serve(&mut node);
+        }
+        let late = Instant(0) + Duration::from_millis(2900);
+        assert!(node.clients.deadline().is_some_and(|it| it <= late));
+        node.clients.close_late_leavers(late);
+        node.turn(late);
+        let replies = buyer.replies();
+        assert_eq!(buyer.is_finished(), !is_released, "{replies}");
+        assert_eq!(prices_in(&replies) == "2" && replies.ends_with(":0\r\n"), is_released);
+    }
 }

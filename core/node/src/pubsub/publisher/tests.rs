@@ -246,3 +246,30 @@ fn a_transaction_that_is_revoked_before_it_starts_is_refused_and_ended() {
         assert_eq!(harness.publisher.waiting_bytes, 0);
     }
 }
+
+#[test]
+fn a_transaction_with_a_script_is_announced_for_every_slot() {
+    use tallyport_model::step::{Script, ScriptOp, Writes};
+
+    let run = |keys: &[&str]| {
+        Op::from(ScriptOp::Run(Script {
+            source: "return 1".into(),
+            keys: keys.iter().map(|&it| it.into()).collect(),
+            arguments: Vec::new(),
+            wall: Timestamp(0),
+            agreed: None,
+            seed: 0,
+            writes: Writes::Allowed,
+            is_in_block: true,
+            user: None,
+        }))
+    };
+    let reach = |op| {
+        let step = Step { key: "price".into(), op, position: 0, answered: true };
+        reach_of(&Request::Read([step].into()))
+    };
+    assert_eq!(reach(run(&["price"])), Reach::Anywhere);
+    for op in [run(&[]), Op::Exists { field: None }] {
+        assert_eq!(reach(op), Reach::Slots(vec![tallyport_model::Slot::of(b"price")]));
+    }
+}

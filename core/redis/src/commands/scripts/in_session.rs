@@ -160,8 +160,11 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
                 snapshot.ended = Some(ended.clone());
                 return add_to_txn(ended, script, plan);
             }
+            // Its messages have a place among those of other transactions only if it is one itself.
+            let needs_rank = !side_effects.messages.is_empty() && !scripts.setting.is_pinned;
             publications.messages.extend(side_effects.messages);
-            if shares_commit || steps.iter().any(|step| step.op.writes()) {
+            // mutant: publishing_script_keeps_its_reads
+            if shares_commit || needs_rank || steps.iter().any(|step| step.op.writes()) {
                 add_steps(steps, &reply, plan)?;
             }
             Ok(ReplyFormat::Script(reply))

@@ -177,3 +177,19 @@ fn a_resend_gets_its_first_reply_although_its_script_has_been_flushed() {
     assert!(caller.say(run, &format!("TXN other {txn}")).starts_with("-NOSCRIPT"));
     assert_eq!(caller.say(run, "PEEK other"), "nil");
 }
+
+#[test]
+fn a_lone_script_publishes_only_what_it_read_in_the_transaction_that_ranks_its_message() {
+    let (run, mut caller) = (&mut cluster(3), Caller::new());
+    say(run, "SET price 1");
+    let script =
+        r#"EVAL "return redis.call('PUBLISH', 'news', redis.call('GET', KEYS[1]))" 1 price"#;
+    let raise = |run: &mut Run, request: &Request| {
+        if let Request::Publishing(..) = request {
+            say(run, "SET price 2");
+        }
+    };
+    assert_eq!(caller.say_amid(run, script, raise), "0");
+    let [PubSubOp::Publish(_, message)] = &caller.published[..] else { panic!() };
+    assert_eq!(&**message, b"2");
+}
