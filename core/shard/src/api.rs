@@ -131,6 +131,11 @@ impl Tuning {
         // mutant: late_decide
         attempt.start_ts + self.max_attempt_age
     }
+
+    /// Whether all that this clock dates from now on comes after the attempt, if that has committed or ever does.
+    pub(crate) fn is_overdue(&self, attempt: Attempt, clock: &tallyport_model::Clock) -> bool {
+        self.last_moment_of(attempt) + crate::limits::keyspace_gate::AGE_MARGIN < clock.reading()
+    }
 }
 
 impl Default for Tuning {

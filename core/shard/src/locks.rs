@@ -196,6 +196,8 @@ pub enum HolderStatus {
     Wounded,
     /// Its anchor has ignored pushes for so long that waiting for it is pointless.
     Stuck,
+    /// It is stuck, and this shard's clock has passed every timestamp at which it can have committed.
+    Overdue,
 }
 
 /// Every lock that is held or waited for. The keys are pinned by the plans that asked for them.

@@ -21,7 +21,6 @@ use tallyport_model::{
 
 use crate::{
     Tuning,
-    limits::keyspace_gate::AGE_MARGIN,
     locks::{HolderStatus, Owner},
     txn::intents::{Intent, Intents},
 };
@@ -63,8 +62,7 @@ impl Gate {
     pub fn open_if_overdue(&mut self, intents: &Intents, tuning: &Tuning, clock: &Clock) {
         self.0.retain(|Keeper { owner: Owner { attempt, .. }, .. }| {
             // mutant: gate_opens_too_soon
-            let is_overdue = tuning.last_moment_of(*attempt) + AGE_MARGIN < clock.reading()
-                && intents.contains(attempt);
+            let is_overdue = tuning.is_overdue(*attempt, clock) && intents.contains(attempt);
             if is_overdue {
                 coverage::reached("a gate opens although its transaction is in doubt");
             }
@@ -117,5 +115,5 @@ impl Gate {
 }
 
 fn is_stuck(intent: &Intent) -> bool {
-    intent.holder.status == HolderStatus::Stuck
+    intent.holder.status >= HolderStatus::Stuck
 }

@@ -81,6 +81,8 @@ pub struct Lock {
     delegation: Option<Delegation>,
     /// The holders that will write, by the timestamp that each will commit above.
     writers: SmallSet<(Timestamp, Attempt)>,
+    /// Those of them that share a collection, and are not [overdue](HolderStatus::Overdue).
+    precedents: SmallSet<(Timestamp, Attempt)>,
 
     /// The requests that younger ones must yield to.
     waiters: BTreeSet<(WaiterClass, Owner)>,
@@ -95,6 +97,8 @@ pub struct Lock {
 
     /// Each reader waits until no writer could commit at or below its position.
     readers: BTreeSet<(Timestamp, RequestId)>,
+    /// The readers that stand in for writes, which wait only for the precedents.
+    followers: BTreeSet<(Timestamp, RequestId)>,
     /// Every writer that could commit at or below this is being looked up.
     looked_up_to: Timestamp,
 
@@ -144,10 +148,13 @@ impl Lock {
 
     /// Whether a request in this mode would be waiting for an intent whose anchor does not answer.
     pub fn has_stuck_holder(&self, mode: Mode) -> bool {
+        self.has_holder(HolderStatus::Stuck, mode) || self.has_holder(HolderStatus::Overdue, mode)
+    }
+
+    /// Whether a holder with this status interferes with a request in this mode.
+    pub fn has_holder(&self, status: HolderStatus, mode: Mode) -> bool {
         let mut modes = self.held_modes().filter(|&held| mode.interferes_with(held));
-        modes.any(|held| {
-            self.holders_from(HolderStatus::Stuck, held, Attempt::default()).next().is_some()
-        })
+        modes.any(|held| self.holders_from(status, held, Attempt::default()).next().is_some())
     }
 
     /// The holders that conflict with an older waiter, and have not been wounded yet. Whatever is
@@ -238,9 +245,7 @@ impl Lock {
         }
         let is_new = self.holders.insert((holder.status, request.mode, holder.owner));
         assert!(is_new, "{holder:?} was granted one lock twice");
-        if let Some(writer) = as_writer(holder, request) {
-            self.writers.insert(writer);
-        }
+        self.add_writer(holder, request);
     }
 
     pub(super) fn remove_holder(&mut self, holder: &LockHolder, request: &LockRequest) {
@@ -264,9 +269,7 @@ impl Lock {
         if let Some(escrow) = request.shared_escrow() {
             self.pool.remove(escrow);
         }
-        if let Some(writer) = as_writer(holder, request) {
-            self.writers.remove(&writer);
-        }
+        self.remove_writer(holder, request);
     }
 
     pub(super) fn update_holder(
@@ -279,12 +282,22 @@ impl Lock {
             self.holders.remove(&(old.status, request.mode, old.owner));
             self.holders.insert((new.status, request.mode, new.owner));
         }
-        if let Some(writer) = as_writer(old, request) {
-            self.writers.remove(&writer);
+        self.remove_writer(old, request);
+        self.add_writer(new, request);
+    }
+
+    fn add_writer(&mut self, holder: &LockHolder, request: &LockRequest) {
+        let Some(writer) = as_writer(holder, request) else { return };
+        self.writers.insert(writer);
+        if request.claim.writes() && holder.status != HolderStatus::Overdue {
+            self.precedents.insert(writer);
         }
-        if let Some(writer) = as_writer(new, request) {
-            self.writers.insert(writer);
-        }
+    }
+
+    fn remove_writer(&mut self, holder: &LockHolder, request: &LockRequest) {
+        let Some(writer) = as_writer(holder, request) else { return };
+        self.writers.remove(&writer);
+        self.precedents.remove(&writer);
     }
 }
 
@@ -422,7 +435,7 @@ impl Lock {
 
     /// How many writers and readers are waiting.
     pub fn queue_length(&self) -> usize {
-        self.waiters.len() + self.readers.len()
+        self.waiters.len() + self.readers.len() + self.followers.len()
     }
 
     /// How many of the waiters would go on to hold it alone.
@@ -492,12 +505,19 @@ impl Lock {
         self.writers.first().is_some_and(|&(commits_above, _)| commits_above < position)
     }
 
-    pub fn add_reader(&mut self, position: Timestamp, request_id: RequestId) {
-        self.readers.insert((position, request_id));
+    /// Whether one that shares the collection could, unless this shard's clock is surely past its commit.
+    pub fn blocks_follower(&self, position: Timestamp) -> bool {
+        self.precedents.first().is_some_and(|&(commits_above, _)| commits_above < position)
+    }
+
+    pub fn add_reader(&mut self, position: Timestamp, request_id: RequestId, is_follower: bool) {
+        let queue = if is_follower { &mut self.followers } else { &mut self.readers };
+        queue.insert((position, request_id));
     }
 
     pub(super) fn remove_reader(&mut self, position: Timestamp, request_id: RequestId) {
         self.readers.remove(&(position, request_id));
+        self.followers.remove(&(position, request_id));
         self.forget_lookups_unless_read();
     }
 
@@ -505,6 +525,9 @@ impl Lock {
         let mut unblocked = Vec::new();
         while self.readers.first().is_some_and(|&(position, _)| !self.blocks_reader(position)) {
             unblocked.extend(self.readers.pop_first());
+        }
+        while self.followers.first().is_some_and(|&(position, _)| !self.blocks_follower(position)) {
+            unblocked.extend(self.followers.pop_first());
         }
         self.forget_lookups_unless_read();
         unblocked
@@ -528,15 +551,19 @@ impl Lock {
         commits_above < self.looked_up_to
     }
 
+    fn is_read(&self) -> bool {
+        !self.readers.is_empty() || !self.followers.is_empty()
+    }
+
     fn forget_lookups_unless_read(&mut self) {
-        if self.readers.is_empty() {
+        if !self.is_read() {
             self.looked_up_to = Timestamp(0);
         }
     }
 
     /// Whether anybody would need waking if it changed.
     pub fn is_awaited(&self) -> bool {
-        !self.blocked_requests.is_empty() || !self.readers.is_empty()
+        !self.blocked_requests.is_empty() || self.is_read()
     }
 
     pub(super) fn is_unused(&self) -> bool {
@@ -566,6 +593,7 @@ impl Lock {
         );
         verify!(self.pool == expected.pool, "its pool is not the sum of its pending adds");
         verify!(self.writers.iter().eq(expected.writers.iter()), "it misplaces a pending write");
+        verify!(self.precedents.iter().eq(expected.precedents.iter()), "it misplaces a precedent");
         verify!(self.waiters == expected.waiters, "its waiters are not the jobs that want it");
         verify!(self.exclusive_waiters == expected.exclusive_waiters, "it miscounts its waiters");
         verify!(
@@ -580,6 +608,8 @@ impl Lock {
         let first_reader = self.readers.first().filter(|_| !self.is_to_wake);
         let is_blocked = |&(position, _): &(Timestamp, RequestId)| self.blocks_reader(position);
         verify!(first_reader.is_none_or(is_blocked), "a reader waits for no writer");
+        let follower = self.followers.first().filter(|_| !self.is_to_wake);
+        verify!(follower.is_none_or(|it| self.blocks_follower(it.0)), "a write follows nothing");
         Ok(())
     }
 }

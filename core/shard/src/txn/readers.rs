@@ -20,7 +20,7 @@ use crate::{
         clocks::Arrival,
         steps::{self, keyspace_ops},
     },
-    locks::{LockId, LockTable, Mode},
+    locks::{HolderStatus, LockId, LockTable, Mode},
     mvcc::{cache::Cache, header::Value},
     outbox::{Letter, Outbox},
     row_keys::Space,
@@ -127,7 +127,14 @@ impl Reader {
     }
 
     fn is_stuck(&self, locks: &LockTable) -> bool {
-        self.blocked_by > 0 && has_stuck_writer(&self.locks, locks)
+        self.blocked_by > 0 && self.meets_stuck_writer(&self.locks, locks)
+    }
+
+    fn meets_stuck_writer(&self, ids: &[LockId], locks: &LockTable) -> bool {
+        ids.iter().filter_map(|id| locks.get(id)).any(|lock| match self.is_for_job {
+            true => lock.has_holder(HolderStatus::Stuck, Mode::Read),
+            false => lock.has_stuck_holder(Mode::Read),
+        })
     }
 }
 
@@ -207,13 +214,17 @@ impl Readers {
         now: Instant,
         ctx: &mut TxnContext,
     ) -> Result<(), Refusal> {
-        if has_stuck_writer(&blocking, ctx.locks) {
+        if reader.meets_stuck_writer(&blocking, ctx.locks) {
             coverage::reached("a read meets a stuck intent");
             return Err(Refusal::Blocked);
         }
         let request_id = reader.request.request_id;
         for id in &blocking {
-            ctx.locks.get_mut(id).expect("it is held").add_reader(position, request_id);
+            ctx.locks.get_mut(id).expect("it is held").add_reader(
+                position,
+                request_id,
+                reader.is_for_job,
+            );
         }
         if !blocking.is_empty() {
             self.lookups_due.push_back((now + ctx.tuning.lookup_delay, request_id));
@@ -385,8 +396,4 @@ fn keys_in_doubt(plan: &Plan, intents: &Intents, cache: &Cache) -> impl Iterator
             && ops.iter().any(|&op| steps::covers(op, id, cache))
     });
     in_doubt.map(|request| request.lock.clone())
-}
-
-fn has_stuck_writer(ids: &[LockId], locks: &LockTable) -> bool {
-    ids.iter().filter_map(|id| locks.get(id)).any(|it| it.has_stuck_holder(Mode::Read))
 }

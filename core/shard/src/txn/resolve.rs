@@ -337,7 +337,7 @@ impl Leader {
     /// when it may next have anything to do, unless somebody comes to wait for an intent.
     pub(crate) fn sweep_intents(&mut self, clock: &Clock) -> Option<Instant> {
         self.gate.open_if_overdue(&self.intents, &self.tuning, clock);
-        let due = self.intents.find_due(clock.now(), txn_context!(self));
+        let due = self.intents.find_due(clock, txn_context!(self));
         for &attempt in &due.stranded {
             if !self.batch_is_full()
                 && let Some(tied) = self.intents.drop_loose_keys(attempt, txn_context!(self))

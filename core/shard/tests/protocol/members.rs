@@ -167,6 +167,38 @@ fn a_write_follows_an_acknowledged_one_that_shares_its_collection_though_that_an
 }
 
 #[test]
+fn an_intent_whose_anchor_is_lost_blocks_only_its_own_member_once_it_is_overdue() {
+    for ops in [
+        ["ann", "bob", "cy"].map(|it| zadd(1, it)),
+        ["ann", "bob", "cy"].map(sadd),
+        ["x", "y", "z"].map(append),
+    ] {
+        let [contents, first, second] = ops;
+        let age = tallyport_shard::Tuning::default().max_attempt_age;
+        let mut harness = Harness::tuned(|tuning| tuning.shard.max_attempt_age = age);
+        run(&mut harness, steps("b1", [contents]));
+        let pending = prepare(&mut harness, first.clone());
+        let clock = &mut harness.shard('a').clock;
+        clock.observe(clock.reading() + (age - Duration::from_millis(100)));
+        decide(&mut harness, &pending);
+        let acknowledged = harness.last_commit();
+        harness.kill_coordinator();
+        [Kind::Resolve, Kind::Status].into_iter().for_each(|kind| harness.delay(kind));
+        let commits = |harness: &mut Harness, op: &Op| {
+            let before = harness.last_commit();
+            send(harness, steps("b1", [op.clone()]));
+            harness.pass(100);
+            harness.last_commit() != before
+        };
+        harness.pass(3500);
+        assert!(!commits(&mut harness, &second), "it may come before the acknowledged one");
+        harness.pass(3000);
+        assert!(commits(&mut harness, &second) && harness.last_commit() > acknowledged);
+        assert_eq!(commits(&mut harness, &first), first == append("y"));
+    }
+}
+
+#[test]
 fn whoever_creates_a_collection_or_may_empty_it_locks_it_whole() {
     let set_field = Op::Set { field: Some("f".into()), value: 1.into() };
     for (contents, held, other) in [

@@ -114,7 +114,8 @@ impl Intents {
     }
 
     /// Finds the attempts that have stood too long, whether or not anyone wants their keys.
-    pub(in crate::txn) fn find_due(&mut self, now: Instant, ctx: &mut TxnContext) -> Due {
+    pub(in crate::txn) fn find_due(&mut self, clock: &Clock, ctx: &mut TxnContext) -> Due {
+        let now = clock.now();
         let (mut overdue, mut awaited, mut stranded) = (Vec::new(), Vec::new(), Vec::new());
         let (mut inherited, mut appending, mut next) = (Vec::new(), Vec::new(), None::<Instant>);
         self.is_patient = false;
@@ -135,8 +136,11 @@ impl Intents {
             }
             // mutant: stuck_keys
             let is_stuck = intent.has_ignored_pushes(now, ctx.tuning);
-            if is_stuck && !may_drop && intent.holder.status != HolderStatus::Stuck {
-                let mark = |holder: &mut LockHolder| holder.status = HolderStatus::Stuck;
+            // mutant: overdue_sharer_is_passed
+            let is_overdue = is_stuck && ctx.tuning.is_overdue(attempt, clock);
+            let status = if is_overdue { HolderStatus::Overdue } else { HolderStatus::Stuck };
+            if is_stuck && !may_drop && intent.holder.status < status {
+                let mark = |holder: &mut LockHolder| holder.status = status;
                 ctx.locks.update(&mut intent.holder, &intent.requests, mark);
             }
             let last_push = intent.pushed.map(|(_, last)| last);

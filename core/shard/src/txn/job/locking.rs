@@ -306,5 +306,6 @@ pub fn may_follow_unseen_commit(
     request.mode.is_on_hash()
         && cache[key].meta.kind != CollectionKind::HASH
         && locks.blocks_reader(key, None, position)
+        && locks.get(&request.lock).is_none_or(|it| it.blocks_follower(position))
         && !locks.is_shared_only_under(key, anchor)
 }

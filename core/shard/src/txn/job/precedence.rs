@@ -4,7 +4,8 @@
 //! anchor's clock may be ahead of this one. So a later write first waits as a [reader](crate::txn::readers) of the
 //! whole key would, until each such intent is resolved or is found undecided. This clock has then passed its commit.
 //!
-//! Nobody waits if all have one anchor, since that shard's clock puts them in order.
+//! Nobody waits if all have one anchor, since that shard's clock puts them in order. Nor does anybody wait for an
+//! [overdue](crate::locks::HolderStatus::Overdue) intent, so one whose anchor is lost blocks only its own members.
 
 use tallyport_model::{
     Clock, Timestamp, coverage,
