@@ -430,3 +430,19 @@ def test_sets_sorted_sets_lists_lifetimes_scripts_and_notes_have_their_clauses(c
         assert client.run(every) == Outcome(True, ("3.5", "x1-1", "y29000000000001"))
     with pytest.raises(TypeError, match="not one string"):
         every.eval(script, "py:l")
+
+
+@pytest.mark.parametrize("options", [{}, {"single_connection_client": True}], ids=["pooled", "single"])
+@pytest.mark.parametrize("is_pipelined", [False, True])
+def test_a_call_that_is_interrupted_before_its_read_leaves_its_reply_to_nobody(cluster, monkeypatch, options, is_pipelined):
+    def interrupt(*_, **__):
+        raise KeyboardInterrupt
+
+    with Client(cluster.hosts[:1], **options) as client:
+        client.insist("PING")
+        caller = client.redis.pipeline(transaction=False) if is_pipelined else client.redis
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(redis.Redis, "parse_response", interrupt)
+            # Its reply comes too late for the pool to notice it.
+            caller.blpop(["nothing"], 0.5).execute()
+        assert client.insist("ECHO", "mine") == b"mine"

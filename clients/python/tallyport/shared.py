@@ -4,6 +4,7 @@ import sys
 
 import redis
 
+from .interruptions import DroppedIfInterrupted
 from .nested_errors import KeepingNestedErrors, mixed
 
 # These change a connection for good. A pipeline holds its connection until its block has ended,
@@ -108,7 +109,7 @@ class SharedRedis(redis.Redis):
     # redis-py's constructor may take a connection as soon as it has set its pool.
     @connection_pool.setter
     def connection_pool(self, pool: redis.ConnectionPool) -> None:
-        pool.connection_class = mixed(KeepingNestedErrors, pool.connection_class)
+        pool.connection_class = mixed(DroppedIfInterrupted, mixed(KeepingNestedErrors, pool.connection_class))
         self._pool = pool
 
     def execute_command(self, *command, **options):

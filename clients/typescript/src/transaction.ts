@@ -175,11 +175,11 @@ export class Transaction {
 
   /** Runs a script. What it returns is one of the outcome's values, so it should return a string or nil. */
   eval(script: string, keys: readonly Key[] = [], args: readonly Value[] = []): Transaction {
-    return this.#with("EVAL", script, keys.length, ...keys, args.length, ...args);
+    return this.#with("EVAL", script, ...counted(keys), ...counted(args));
   }
 
   evalSha(sha: string, keys: readonly Key[] = [], args: readonly Value[] = []): Transaction {
-    return this.#with("EVALSHA", sha, keys.length, ...keys, args.length, ...args);
+    return this.#with("EVALSHA", sha, ...counted(keys), ...counted(args));
   }
 
   /** Says what the transaction is for, which history shows. A transaction can have one. */
@@ -218,4 +218,10 @@ function guardWords([test, value]: [test: Guard[0], value?: Value | undefined]):
 /** The part of a key that decides where it lives, by Redis Cluster's rule. */
 function hashTag(key: string): string {
   return /^[^{]*\{([^}]+)\}/.exec(key)?.[1] ?? key;
+}
+
+/** Plain JavaScript may pass a string or a Buffer here, which would be spread into its letters or bytes. */
+function counted(words: readonly Value[]): Value[] {
+  if (!Array.isArray(words)) throw new TypeError("a script's keys and its arguments are each an array");
+  return [words.length, ...(words as readonly Value[])];
 }

@@ -59,6 +59,10 @@ test("an ID lives beside its key and fits the limit", () => {
 
 test("what would go wrong silently is refused", async (context) => {
   for (const amount of [0.5, 2 ** 53, NaN]) assert.throws(() => increment("k").add("k", amount), TypeError);
+  for (const one of ["abc", Buffer.from("abc")] as never[]) {
+    assert.throws(() => increment("k").eval("return 1", one), TypeError);
+    assert.throws(() => increment("k").evalSha("0", [], one), TypeError);
+  }
   await assert.rejects(open(context, HOSTS).insist("async", 1, "GET", "k"), TypeError);
 });
 
