@@ -54,7 +54,10 @@ pub struct Policy {
 /// Each user's key patterns, compiled once for all of its connections. It is only a cache, so a
 /// copy is empty and all are equal.
 #[derive(Default)]
-pub struct CompiledPatterns(Mutex<BTreeMap<String, Patterns>>);
+pub struct CompiledPatterns {
+    by_user: Mutex<BTreeMap<String, Patterns>>,
+    buckets: rate::Buckets,
+}
 
 type Patterns = Arc<UserPatterns>;
 
@@ -63,14 +66,20 @@ struct UserPatterns {
     keys: [Vec<Pattern>; 2],
     channels: Vec<Pattern>,
     /// It lies here since the user's connections share it too.
-    bucket: rate::Bucket,
+    bucket: Arc<rate::Bucket>,
 }
 
 impl CompiledPatterns {
+    /// Those for the next edition of the users, in which each goes on with what is left of its rate.
+    pub fn renewed(&self, users: &Users) -> CompiledPatterns {
+        self.buckets.retain(|name| users.by_name.contains_key(name));
+        CompiledPatterns { by_user: Mutex::default(), buckets: self.buckets.clone() }
+    }
+
     fn of(&self, name: &str, user: &User) -> Patterns {
-        let mut compiled = self.0.lock().expect("a panic stops the node");
+        let mut compiled = self.by_user.lock().expect("a panic stops the node");
         let entry = compiled.entry(name.to_owned());
-        entry.or_insert_with(|| compile_patterns(user)).clone()
+        entry.or_insert_with(|| compile_patterns(user, self.buckets.of(name))).clone()
     }
 }
 
@@ -163,7 +172,7 @@ impl Rights {
     }
 
     pub fn of_user((name, user): &(String, User)) -> Rights {
-        let (patterns, user) = (compile_patterns(user), Arc::new(user.clone()));
+        let (patterns, user) = (compile_patterns(user, Arc::default()), Arc::new(user.clone()));
         Rights(Login { name: name.to_owned(), proven: None, user, patterns })
     }
 
@@ -509,16 +518,12 @@ fn patterns(user: &User, right: Right) -> impl Iterator<Item = &KeyPattern> {
 }
 
 /// `ACL SETUSER` refuses a pattern that does not compile. Any other grants nothing.
-fn compile_patterns(user: &User) -> Patterns {
+fn compile_patterns(user: &User, bucket: Arc<rate::Bucket>) -> Patterns {
     let compile = |right| {
         patterns(user, right).filter_map(|pattern| Pattern::new(&pattern.glob).ok()).collect()
     };
     let channels = channels::globs(user).filter_map(|glob| Pattern::new(glob).ok()).collect();
-    Arc::new(UserPatterns {
-        keys: [Right::Read, Right::Write].map(compile),
-        channels,
-        bucket: Default::default(),
-    })
+    Arc::new(UserPatterns { keys: [Right::Read, Right::Write].map(compile), channels, bucket })
 }
 
 fn reaches_all(user: &User, right: Right) -> bool {

@@ -1,5 +1,7 @@
 //! Many commands in one round trip.
 
+use std::{cell::RefCell, slice};
+
 use redis::{Connection, Pipeline, RedisError, RedisResult, Value};
 
 use crate::{
@@ -57,10 +59,21 @@ impl Client {
     /// pipeline is atomic.
     pub fn insist_on_all(&mut self, commands: &Pipeline) -> Result<Vec<Value>, Error> {
         commands.cmd_iter().try_for_each(refuse_if_stateful)?;
+        if commands.is_transaction() {
+            return self.send_until_final(&|it| exchange(it, commands).map(Value::Array));
+        }
+        // A resend begins at the first command that has no final reply, so that a pipeline may be longer
+        // than a node will serve at once.
+        let settled = RefCell::new(Vec::new());
         self.send_until_final(&|connection| {
-            let replies = exchange(connection, commands)?;
-            let failure = errors(&replies).find(|it| refusal(it).is_none_or(|it| it.is_lockout()));
-            failure.map_or(Ok(Value::Array(replies)), Err)
+            let settled = &mut *settled.borrow_mut();
+            let rest = packed(commands.cmd_iter().skip(settled.len()));
+            for reply in exchange_packed(connection, &rest, commands.len() - settled.len())? {
+                let is_open = |it: &RedisError| refusal(it).is_none_or(|it| it.is_lockout());
+                errors(slice::from_ref(&reply)).find(is_open).map_or(Ok(()), Err)?;
+                settled.push(reply);
+            }
+            Ok(Value::Array(std::mem::take(settled)))
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_model::placement::Status;
+use tallyport_model::{backup::standby::Restoring, placement::Status};
 
 use crate::limits::verdict::MAX_NAMED;
 
@@ -11,11 +11,18 @@ pub(super) fn verdict(status: &Status, map_is_whole: bool) -> String {
     let total = shards.total;
     let full = status.nodes.iter().filter(|node| node.disk_full).count();
     let slow: Vec<_> = status.nodes.iter().filter(|node| node.slow).collect();
+    let serve = match status.restoring {
+        None => "serve",
+        Some(Restoring::Filling) => "are being restored, and serve nobody",
+        Some(Restoring::StandbyAsOf(_)) => "stand by, and serve nobody",
+    };
     let mut parts = vec![match (shards.unavailable, shards.under_replicated) {
         (0, _) if shards.stalled > 0 => format!("STALLED: {}", describe_stalls(status)),
-        (0, 0) if status.healthy && slow.is_empty() => format!("HEALTHY: all {total} shards serve"),
-        (0, 0) => format!("DEGRADED: all {total} shards serve"),
-        (0, short) => format!("DEGRADED: all {total} shards serve, {short} short of a replica"),
+        (0, 0) if status.healthy && slow.is_empty() => {
+            format!("HEALTHY: all {total} shards {serve}")
+        }
+        (0, 0) => format!("DEGRADED: all {total} shards {serve}"),
+        (0, short) => format!("DEGRADED: all {total} shards {serve}, {short} short of a replica"),
         (down, _) => {
             format!("UNAVAILABLE: {down} of {total} shards have no leader with a majority")
         }

@@ -1,8 +1,12 @@
 //! The cap on a user's commands, which all of its connections to one node share.
 
 use std::{
+    collections::BTreeMap,
     num::NonZeroU32,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use tallyport_model::Instant;
@@ -27,5 +31,19 @@ impl Bucket {
             Some(full_at.max(now.0) + cost).filter(|&at| at <= now.0 + NANOS_PER_SECOND)
         };
         self.full_at.fetch_update(Relaxed, Relaxed, later).map(drop).map_err(|_| OVER_RATE.into())
+    }
+}
+
+/// Each user's bucket. A copy shares them.
+#[derive(Clone, Default)]
+pub struct Buckets(Arc<Mutex<BTreeMap<String, Arc<Bucket>>>>);
+
+impl Buckets {
+    pub fn of(&self, user: &str) -> Arc<Bucket> {
+        self.0.lock().expect("a panic stops the node").entry(user.into()).or_default().clone()
+    }
+
+    pub fn retain(&self, is_kept: impl Fn(&str) -> bool) {
+        self.0.lock().expect("a panic stops the node").retain(|user, _| is_kept(user));
     }
 }

@@ -47,7 +47,10 @@ const INTERRUPTED: &str = "NOHISTORY a shard was recovered and may have lost tra
 fn history(client: &mut Client, arguments: Arguments) -> Result {
     let (verb, rest) = subcommand(arguments);
     let request = match (&verb[..], rest.len()) {
-        (b"key", 1..) => HistoryRequest::Key(key_query(rest)?),
+        (b"key", 1..) => {
+            client.access.charge(client.now)?;
+            HistoryRequest::Key(key_query(rest)?)
+        }
         (b"status", 0) => HistoryRequest::Status,
         (b"disable", 0) => HistoryRequest::Configure(0),
         (b"enable", 1) => {

@@ -7,6 +7,8 @@ use tallyport_redis::{Pattern, limits::MAX_PATTERNS};
 /// The rules that `default` has in a new cluster that is not secure.
 pub const OPEN: &str = "on nopass ~* +@all";
 const LETS_IN: &str = "on nopass ";
+const LOW_PRIORITY: &str = "priority=low";
+const RATE: &str = "rate=";
 const RIGHTS: [&str; 3] = ["+@read", "+@write", "+@admin"];
 
 /// Whether a `default` with these rules lets strangers in.
@@ -40,8 +42,18 @@ pub fn rules_for_default(
     }
 }
 
-/// Rules that give nothing that either lacks. Two patterns that merely overlap leave nothing.
+/// Rules that give nothing that either lacks, under the tighter of their caps.
 fn common_rules(one: &str, other: &str) -> String {
+    let words = || one.split(' ').chain(other.split(' '));
+    let rate = words().filter_map(|it| it.strip_prefix(RATE)?.parse::<u32>().ok()).min();
+    let common = common_grants(one, other);
+    let grants = common.split(' ').filter(|&it| it != LOW_PRIORITY && !it.starts_with(RATE));
+    let rules = grants.chain(words().find(|&it| it == LOW_PRIORITY)).map(String::from);
+    Vec::from_iter(rules.chain(rate.map(|it| format!("{RATE}{it}")))).join(" ")
+}
+
+/// Two patterns that merely overlap leave nothing.
+fn common_grants(one: &str, other: &str) -> String {
     let (ours, theirs) = (grants(one), grants(other));
     let is_in = |held: &[Grant], grant: &Grant| held.iter().any(|it| it.covers(grant));
     if ours.iter().all(|it| is_in(&theirs, it)) {
@@ -142,6 +154,17 @@ mod tests {
             "resetchannels %R~wallet:* %R~price:* ~wallet:eu:* &news -@all +@read"
         );
         assert_eq!(common("~a* +@all", "~*b &x +@all"), "resetchannels &x +@all");
+    }
+
+    #[test]
+    fn the_tighter_caps_hold_whoever_chose_them() {
+        for [one, other, both] in [
+            ["~* +@all", "~* +@all priority=low rate=100", "~* +@all priority=low rate=100"],
+            ["~a +@all rate=90", "~* +@all priority=low rate=100", "~a +@all priority=low rate=90"],
+            ["~a +@all rate=900", "~b +@all rate=100", "resetchannels &* +@all rate=100"],
+        ] {
+            assert_eq!([common(one, other), common(other, one)], [both; 2]);
+        }
     }
 
     #[test]

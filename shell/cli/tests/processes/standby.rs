@@ -143,6 +143,8 @@ fn a_standby_has_every_type_and_the_users_and_moves_on_to_a_newer_backup() {
     let follower = start(&standby, &format!("restore --from {dir} --follow"));
     await_standby(&standby);
     assert!(fails(command(&standby, &format!("restore --from {dir}"))).contains("is a standby"));
+    let verdict = standby.await_calm()["verdict"].to_string();
+    assert!(verdict.contains("stand by, and serve nobody"), "{verdict}");
 
     write("HDEL big 7 8,DEL gone,ZREMRANGEBYRANK ranks 100 900,LPOP queue 700,APPEND long y");
     write("HSET bag b 2,HDEL bag a,DEL mix,SADD mix a b,HDEL tally a,INCR tally,DEL text");

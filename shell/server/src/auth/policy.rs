@@ -51,7 +51,7 @@ impl PolicyStore {
             current: Mutex::default(),
             changed: Condvar::new(),
         };
-        store.current = Mutex::new((store.derive(None), None));
+        store.current = Mutex::new((store.derive(None, &Policy::default()), None));
         store
     }
 
@@ -71,7 +71,7 @@ impl PolicyStore {
 
     pub fn update(&self, enforced: &Enforced) {
         let mut current = self.current.lock().expect("a panic stops the node");
-        *current = (self.derive(Some(&enforced.users)), Some(enforced.clone()));
+        *current = (self.derive(Some(&enforced.users), &current.0), Some(enforced.clone()));
         // Sent under the lock, so that an edit's answer cannot overtake its effect.
         self.workers.iter().for_each(|worker| worker.send(Mail::PolicyChanged));
         self.changed.notify_all();
@@ -126,7 +126,7 @@ impl PolicyStore {
         self.workers[0].send(Mail::Input(Input::Admin(ticket, request)));
     }
 
-    fn derive(&self, stored: Option<&Users>) -> Arc<Policy> {
+    fn derive(&self, stored: Option<&Users>, before: &Policy) -> Arc<Policy> {
         let mut users = stored.cloned().unwrap_or_default();
         if self.is_secure() {
             // Users without a password can only be left from before the cluster was secured.
@@ -143,10 +143,10 @@ impl PolicyStore {
         }
         let provisional = self.is_secure() && stored.is_none();
         Arc::new(Policy {
+            compiled: before.compiled.renewed(&users),
             users,
             provisional,
             require_ids: self.require_ids,
-            compiled: Default::default(),
             scripts: Default::default(),
         })
     }

@@ -1,6 +1,9 @@
 //! How much memory a node takes if it is not told, and how much of that the machine can spare just now.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 /// Every part but the leaders' caches has its share of at most this much.
 const USUAL_BYTES: usize = 2 << 30;
@@ -58,15 +61,23 @@ fn meminfo() -> Option<(usize, usize)> {
 /// The least limit of the process's control group and of those above it, in either version.
 fn container_limit(root: &Path, groups: &str) -> Option<usize> {
     let limits = groups.lines().filter_map(|line| {
-        let (mount, file, group) = match line.split_once(':')?.1.split_once(':')? {
-            ("", group) => ("", "memory.max", group),
-            ("memory", group) => ("memory", "memory.limit_in_bytes", group),
+        let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
+        let files = match controllers {
+            "" => ["memory.max", "memory.high"],
+            // A container sees none of the groups above its own, but its statistics have their limit.
+            _ if controllers.split(',').any(|it| it == "memory") => {
+                ["memory.limit_in_bytes", "memory.stat"]
+            }
             _ => return None,
         };
-        let limit = |it: &Path| {
-            fs::read_to_string(root.join(mount).join(it).join(file)).ok()?.trim().parse().ok()
+        let limit = |file: PathBuf| {
+            let text = fs::read_to_string(file).ok()?;
+            let named = text.lines().find_map(|it| it.strip_prefix("hierarchical_memory_limit "));
+            named.unwrap_or(&text).trim().parse().ok()
         };
-        Path::new(group.trim_start_matches('/')).ancestors().filter_map(limit).min()
+        let groups = Path::new(group.trim_start_matches('/')).ancestors();
+        let folders = groups.map(|group| root.join(controllers).join(group));
+        folders.flat_map(|folder| files.map(|file| folder.join(file))).filter_map(limit).min()
     });
     limits.min()
 }
@@ -102,6 +113,9 @@ mod tests {
             ("a/memory.max", "900\n"),
             ("a/b/memory.max", "max\n"),
             ("memory/memory.limit_in_bytes", "700\n"),
+            ("c/memory.high", "600\n"),
+            ("cpu,memory/memory.limit_in_bytes", "9000\n"),
+            ("cpu,memory/memory.stat", "rss 0\nhierarchical_memory_limit 500\n"),
         ];
         for (file, limit) in files.map(|(file, limit)| (root.path().join(file), limit)) {
             fs::create_dir_all(file.parent().unwrap()).unwrap();
@@ -109,5 +123,7 @@ mod tests {
         }
         let groups = ["0::/a/b\n", "5:cpu:/a\n4:memory:/docker/1\n", "0::/\n"];
         assert_eq!(groups.map(|it| container_limit(root.path(), it)), [Some(900), Some(700), None]);
+        let groups = ["0::/c\n", "4:cpu,memory:/task/shop\n"];
+        assert_eq!(groups.map(|it| container_limit(root.path(), it)), [Some(600), Some(500)]);
     }
 }

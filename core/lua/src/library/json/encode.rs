@@ -52,9 +52,11 @@ fn string(text: &[u8], output: &mut Vec<u8>) -> Result<()> {
     Ok(())
 }
 
-/// The highest key, if all are positive integers, and otherwise 0.
+/// The highest key, if all are positive integers that Redis can count to, and otherwise 0.
 fn array_length(entries: &[(Value, Value)]) -> Result<usize> {
-    let index = |key| number_in(key).filter(|key| *key >= 1.0 && key.fract() == 0.0);
+    let index = |key| {
+        number_in(key).filter(|key| (1.0..=i32::MAX.into()).contains(key) && key.fract() == 0.0)
+    };
     match entries.iter().try_fold(0, |highest, (key, _)| Some(highest.max(index(key)? as usize))) {
         Some(highest) if highest > (2 * entries.len()).max(10) => {
             Err(refuse("table", "excessively sparse array"))
