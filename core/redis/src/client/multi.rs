@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use tallyport_model::{
-    Blob, Timestamp, codec,
+    Blob, Slot, Timestamp, codec,
     pubsub::Topic,
     request::{IdempotencyKey, MAX_RECEIPT_BYTES, Request},
     step::{Op, Reason, Step, StepError, Steps, Traits},
@@ -171,12 +171,21 @@ impl Block {
         Ok(())
     }
 
-    /// A key that it writes, if a leader can tell it the time. That is so if it asks nothing else first.
+    /// A key that it writes, if its anchor can tell it the time. That is so if it asks nothing else first, counts
+    /// no lifetime from the time, and shares no key with transactions that another anchor orders.
     pub fn key_for_time(&self) -> Option<Blob> {
-        (self.has_time && self.deferred.len() == 1).then_some(())?;
-        let steps = || self.plan.flat.iter();
-        let is_on_all_keys = steps().any(|step| matches!(step.rare_op(), Some(Op::Keyspace(_))));
-        steps().find(|step| step.writes() && !is_on_all_keys).map(|step| step.key().into())
+        // mutant: timed_block_with_lifetime
+        (self.has_time && self.deferred.len() == 1 && !self.plan.has_lifetime).then_some(())?;
+        let steps = self.plan.flat.to_vec();
+        let key = &steps.iter().find(|step| step.op.writes())?.key;
+        let names = steps.iter().map(|step| &step.key).chain(&self.id);
+        let is_spread = names.map(|it| Slot::of(it)).any(|slot| slot != Slot::of(key));
+        let needs_session = |op: &Op| {
+            // mutant: timed_block_with_members
+            let is_shared = is_spread && (op.field().is_some() || op.footprint().is_some());
+            is_shared || matches!(op, Op::Keyspace(_))
+        };
+        (!steps.iter().any(|step| needs_session(&step.op))).then(|| key.clone())
     }
 
     /// Drops all that an open block holds. Its `EXEC` will be answered `OVERLOADED`.

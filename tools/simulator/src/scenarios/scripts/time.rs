@@ -110,6 +110,24 @@ fn blocks_on_a_busy_key_are_told_the_time_in_order_with_one_request_each() {
     }
 }
 
+#[test]
+fn a_block_is_told_the_time_by_its_session_if_it_sets_a_lifetime_or_shares_members_across_shards() {
+    let run = &mut cluster(3);
+    let [near, far] = keys_on(run, [0, 1]);
+    for (commands, is_at_anchor) in [
+        (format!("ZADD {near} 1 ann"), true),
+        (format!("ZADD {near} 1 ann; SET {far} 1"), false),
+        (format!("HSET {far}h ann 1; SET {near}s 1"), false),
+        (format!("SET {far} 1 PX 5000"), false),
+    ] {
+        let mut has_script = false;
+        Caller::new().say_amid(run, &format!("MULTI; TIME; {commands}; EXEC"), |_, request| {
+            has_script |= steps_of(request).iter().any(|step| step.script().is_some());
+        });
+        assert_eq!(has_script, is_at_anchor, "{commands}");
+    }
+}
+
 /// The callers have no key in common on their anchor, and half of them wait there for a key to be loaded.
 #[test]
 fn scripts_that_share_a_delegated_counter_are_told_the_time_in_its_order() {
