@@ -63,11 +63,3 @@ pub fn seen_by(
     seen.expired = seen.expired.map(|time| clocks::if_credible(time, clock));
     seen
 }
-
-/// Whether a key that an attempt found on a participant may have outlived its time by now. Its intent keeps only
-/// that key from expiring, so others may have seen its twins go, and the attempt must not commit after those.
-#[inline]
-pub fn may_have_lapsed(found: Lifetimes, clock: &Clock) -> bool {
-    // mutant: lapsed_key_commits_nothing
-    found.soonest.is_some_and(|time| time < clock.wall())
-}

@@ -91,9 +91,7 @@ impl Leader {
             self.evaluate_draft(from, (txn_meta, false), steps, None, draft, engine, clock)?;
         lifetimes.merge(decide.lifetimes);
         // mutant: whole_expiry_at_once
-        if lifetimes.is_torn()
-            || crate::keyspace::lifetimes::may_have_lapsed(decide.lifetimes, clock)
-        {
+        if lifetimes.is_torn() {
             return None;
         }
         let receipt = match id.filter(|_| decide.receipt_at.is_none()) {

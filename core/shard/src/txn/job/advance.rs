@@ -241,11 +241,6 @@ impl Leader {
                 .note_seen(lifetimes.soonest, clock.reading() + Duration::from_nanos(1));
         }
         if let Task::Decide(decide) = &job.task {
-            // A count names the moment of its sweep as the soonest time, and has closed every shard's gate.
-            if swept.is_none() && lifetimes::may_have_lapsed(decide.lifetimes, clock) {
-                coverage::reached("a key's time passes between an attempt's two rounds");
-                return self.refuse(job, Refusal::Busy, clock);
-            }
             lifetimes.merge(decide.lifetimes);
             // mutant: commit_sees_whole_expiry
             if lifetimes.is_torn() {
