@@ -15,6 +15,7 @@ and nothing orders one anchor's reading of the time with another's commit. The s
 import json
 import random
 import time
+from itertools import pairwise
 
 from rig import CONTROL, Cluster, at_once, failed, judge, require
 
@@ -46,7 +47,7 @@ def check():
             cursor, lines, _ = reader.insist("CHANGES", "AFTER", cursor)
             times += [told[line["id"]] for line in map(json.loads, lines) if line.get("id") in told]
         series = [[at for at, chosen in times if board in chosen] for board in boards]
-        falls = [earlier - later for it in series for earlier, later in zip(it, it[1:]) if later < earlier]
+        falls = [earlier - later for it in series for earlier, later in pairwise(it) if later < earlier]
         require(not falls, f"{len(falls)} of {len(times)} blocks were told an earlier time than the commit before on the same key, by up to {max(falls, default=0)} us")
 
 

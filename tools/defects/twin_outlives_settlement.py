@@ -18,6 +18,7 @@ import itertools
 import multiprocessing
 import random
 import time
+from functools import partial
 
 from rig import CONTROL, PORT, Client, Cluster, at_once, failed, judge, require
 
@@ -57,8 +58,8 @@ def house(number, tags):
         client.insist("TXN", f"{bids}:start", "SET", opened, 1, "SET", hold, 1, "SET", bids, 0,
                       "PEXPIREAT", opened, end, "PEXPIREAT", hold, end)
         time.sleep(max(0, end / 1000 - 0.02 - time.time()))
-        jobs = [lambda it=it: bid(it, opened, bids, settled) for it in others[:5]]
-        *late, counted = at_once(lambda job: job(), [*jobs, lambda: settle(others[5], opened if CONTROL else hold, bids, settled)])
+        jobs = [partial(bid, it, opened, bids, settled) for it in others[:5]]
+        *late, counted = at_once(lambda job: job(), [*jobs, partial(settle, others[5], opened if CONTROL else hold, bids, settled)])
         if any(late):
             wrong.append(f"{sum(late)} after a settlement of {counted} of {int(client.insist('GET', bids))} bids")
             found.value += 1

@@ -13,6 +13,7 @@
 | [first-password-returns](first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
 | [flood-of-checks](flood-of-checks.md) | In a long surge of races among 240 coordinators, checks of queued guards took all of a worker's time, so that hardly anything committed and a reply missed the 3 seconds. |
 | [forbidden-script-uses-id](forbidden-script-uses-id.md) | A script that lacked a right aborted its ID for good, with a reply that named no right. |
+| [history-escapes-rate](history-escapes-rate.md) | It is now counted like any command that names a key. |
 | [idle-users](idle-users.md) | Only the limit on open files bounded a user's idle connections, and `--memory` now limits their number too. |
 | [lost-users-return](lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
 | [lost-zone-blocks-user-changes](lost-zone-blocks-user-changes.md) | A change to the users was confirmed only if each group lacked at most one node, although a group of five has a majority without two. |
@@ -31,6 +32,7 @@
 | [revoked-script-runs](revoked-script-runs.md) | A script that waited in a pipeline kept the rights that its user had when it was compiled. |
 | [revoked-user-reads-snapshot](revoked-user-reads-snapshot.md) | A leader that had been cut off and deposed served pinned reads to a user whose deletion had been confirmed. |
 | [revoked-without-seeds](revoked-without-seeds.md) | Only the node that a client spoke to checked its rights, and that node learnt of a revocation only from the planner or its `--join`. |
+| [shop-rights-lack-recipes](shop-rights-lack-recipes.md) | The list for `shop` now has `~opened:*`, `~top-sellers` and `~outbox`. |
 | [stranger-files](stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
 | [stranger-memory](stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |
 | [timed-write-needs-read-right](timed-write-needs-read-right.md) | A script that called `TIME` and set a write-only key got `NOPERM` when it met another. |
@@ -38,5 +40,6 @@
 | [unaudited-flush](unaudited-flush.md) | A transaction that both flushed and published left no `flush` line, and the audit log now looks inside it. |
 | [unaudited-guesses](unaudited-guesses.md) | A login whose connection closed before the verdict left no line, and it now counts as failed. |
 | [user-edit-acts-twice](user-edit-acts-twice.md) | A node that passed over the edition which it had proposed made its edit again, and it now does so only if it knows that the edit lost. |
+| [user-edits-refill-rates](user-edits-refill-rates.md) | Each user's bucket now outlasts the editions of the users. |
 | [users-after-two-trusts](users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
 | [script-evades-audit](script-evades-audit.md) | A denial was noted where its error was written, and is now noted where its script runs. |

@@ -66,11 +66,13 @@
 | [standby-ignores-narrowing](standby-ignores-narrowing.md) | A follower took any rules without a password for opening the standby's own `default`, and it now takes those that only remove rights. |
 | [standby-keeps-old-retention](standby-keeps-old-retention.md) | A restore compared only the first shard's periods with the backup's, and it now asks every shard. |
 | [standby-keeps-shared-password](standby-keeps-shared-password.md) | Rules of `default` that had always matched the backup's counted as the operator's alone. |
+| [standby-lifts-default-cap](standby-lifts-default-cap.md) | The user `default` now gets the lower rate and the lower priority of the two sets of rules. |
 | [standby-shard-falls-behind](standby-shard-falls-behind.md) | If a recovery cost a standby's shard changes that the others had applied, `restore --follow` and `promote` both refused for good. |
 | [moved-standby-cannot-catch-up](moved-standby-cannot-catch-up.md) | A follower brought a shard forward only as far as the others or further, and it now brings it as far as its backup goes. |
 | [promoted-shard-stands-by](promoted-shard-stands-by.md) | `promote` wanted one checkpoint on all shards even when some were open, and it now opens the rest where they are. |
 | [standby-round-outlives-cut](standby-round-outlives-cut.md) | After a recovery, a parent applied a staged round to keys that it had given away, and a child could lack that round. |
 | [standby-takes-strangers-users](standby-takes-strangers-users.md) | A follower gave the users of another cluster's backup before it refused that backup. |
+| [status-says-standby-serves](status-says-standby-serves.md) | Its first line now says that the shards stand by, or are being restored, and serve nobody. |
 | [stop-among-frozen](stop-among-frozen.md) | With all five nodes of a cluster frozen, `backup --follow` took 34 seconds to stop, where the manual says 5. |
 | [standby-misjudges-narrowing](standby-misjudges-narrowing.md) | It dropped a narrowing whose patterns it could not compare, and kept one that the first cluster had undone. Strangers now get what both operators allow. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |

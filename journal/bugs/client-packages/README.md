@@ -7,6 +7,7 @@
 | [feed-wait-stalls-trades](feed-wait-stalls-trades.md) | The TypeScript package sent `CHANGES ... BLOCK` down the connection that all its callers share. |
 | [go-stays-on-frozen-node](go-stays-on-frozen-node.md) | The Go package blamed a node only if one call had waited 5 seconds for it. |
 | [held-locks-expire](held-locks-expire.md) | The script that renews them cost the square of its length across shards, and was refused, and a long script now reads ahead. |
+| [javascript-spreads-string](javascript-spreads-string.md) | The TypeScript package now refuses anything but an array for a script's keys or arguments. |
 | [limiter-jams-after-lull](limiter-jams-after-lull.md) | This bug is open: a script that must release thousands of permits passes a limit, and so never releases them. |
 | [lost-shard-frees-other-locks](lost-shard-frees-other-locks.md) | This bug is open: Redisson renews unrelated locks in one script, which fails as a whole while any of their shards is down. |
 | [lost-shard-starves-resends](lost-shard-starves-resends.md) | When the node in use froze, calls on healthy shards waited for a retry budget that the callers of lost shards kept empty. |
@@ -18,6 +19,7 @@
 | [proto-field](proto-field.md) | `HGETALL` through the TypeScript client left out a field named `__proto__`, so an inventory could hold an item that its listing did not show. |
 | [python-cannot-read-commit](python-cannot-read-commit.md) | With `decode_responses`, `run`, `outcome` and `peek` raised `UnicodeDecodeError` for such a transaction. |
 | [python-refuses-committed](python-refuses-committed.md) | An error among a commit's values was raised if it read like `NOAUTH`, `WRONGPASS` or `LOADING`. |
+| [python-takes-interrupted-reply](python-takes-interrupted-reply.md) | A connection is now dropped if any exception but redis-py's own ends an exchange after its send. |
 | [queued-without-watch](queued-without-watch.md) | The Python client sent commands that had been queued after a lost watch if a later `WATCH` came before the block's end, and it now refuses that block. |
 | [read-after-exec](read-after-exec.md) | The Python client ran a block twice if its `EXEC` was sent by hand and a later read on the same pipeline lost its connection. |
 | [read-locks-expire](read-locks-expire.md) | The script that renews them cost the square of its length across shards, and was refused, and a long script now reads ahead. |

@@ -2,6 +2,7 @@
 
 | bug | |
 |---|---|
+| [anchor-tells-time-out-of-order](anchor-tells-time-out-of-order.md) | An anchor now tells a block the time only if the block sets no lifetime, and shares no member or field across shards. |
 | [archive-clock](archive-clock.md) | An order may now name only a timestamp that some shard has reached, and a node drops any message whose timestamps are absurd. |
 | [certificate-not-yet-valid](certificate-not-yet-valid.md) | A node whose wall clock was more than a day before its certificate was made refused its peers, and would not restart. |
 | [clock-answer-on-its-way](clock-answer-on-its-way.md) | A shard's only voter took a reading from the start of its suspension for one from after it, and it now counts only the answers to later questions. |
@@ -91,5 +92,7 @@
 | [time-runs-back-across-shards](time-runs-back-across-shards.md) | A blind write of a field was not ordered by its time, and nothing ordered the times of two nodes' clocks. |
 | [timed-slot-never-commits](timed-slot-never-commits.md) | Each try expected its field to be new, found that it was not, and then took a new time and so another field. |
 | [timed-trims-conflict](timed-trims-conflict.md) | The removal of a range had its whole key checked, even if it removed nothing. |
+| [ttl-exceeds-lifetime](ttl-exceeds-lifetime.md) | This bug is open: beside a script, `TTL` counts from an earlier time than the script's lifetime does. |
+| [twin-outlives-settlement](twin-outlives-settlement.md) | This bug is open: a bid that locked its key just before the time can commit after a settlement that found the key's twin gone. |
 | [two-wrong-clocks-part-expiries](two-wrong-clocks-part-expiries.md) | This bug is open: where leaders differ by over ten seconds about the time, a read can find one key gone and another of the same expiry time present. |
 | [wrong-clocks-stop-pins](wrong-clocks-stop-pins.md) | This bug is open: no snapshot or backup can begin while leaders differ by over ten seconds about a key's expiry. |

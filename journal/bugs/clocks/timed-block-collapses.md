@@ -18,4 +18,4 @@ A block that wrote and called `TIME` started again whenever one of its keys was 
 
 ## What is left
 
-A block still takes turns if another of its commands must ask something first. Those are scripts, a second `TIME`, `PUBLISH`, and commands such as `RENAME`.
+A block still takes turns if another of its commands must ask something first. Those are scripts, a second `TIME`, `PUBLISH`, and commands such as `RENAME`. So does one that [sets a lifetime, or shares members across shards](anchor-tells-time-out-of-order.md).

@@ -8,6 +8,7 @@
 | [blind-error-lacks-sha](blind-error-lacks-sha.md) | A failure that had gone by the second run, and was back at its commit, was reported in the words of that commit. |
 | [block-outgrows-compiled-scripts](block-outgrows-compiled-scripts.md) | A `MULTI` block whose scripts outweighed what a thread keeps compiled always got `OVERLOADED`. |
 | [cached-script-never-stored](cached-script-never-stored.md) | A script that a node first met during an outage, or from a reader, stayed in that node's memory alone. |
+| [cjson-refuses-large-keys](cjson-refuses-large-keys.md) | A table with such a key is now an object, as in Redis. |
 | [cluster-scan-counts-twice](cluster-scan-counts-twice.md) | A cluster-mode client that asked every master for its keys got each key from each. |
 | [colliding-fields](colliding-fields.md) | A scan could not end among fields that share a place, so one `HSCAN` of colliding names loaded a whole hash of 300 MiB. |
 | [colliding-keys](colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |

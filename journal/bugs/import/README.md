@@ -19,3 +19,4 @@
 | [import-replicas-share-address](import-replicas-share-address.md) | An import knew replicas only by address, and it now counts how many it has seen at each. |
 | [import-sentinel-failover](import-sentinel-failover.md) | The import followed a deposed master and exited with 0, and it now needs a fresh acknowledgement from each replica. |
 | [import-spare-renewals](import-spare-renewals.md) | The import compared two sums over all of Redis's replicas, so a link that had ended unseen explained one that it had seen end. |
+| [rate-stops-import](rate-stops-import.md) | `insist_on_all` now resends from the first command that has no final reply. |

@@ -20,6 +20,7 @@
 | [long-user-names](long-user-names.md) | A session kept a user's name of any length while its password waited to be hashed, and a name that no user can have is now refused at once. |
 | [old-versions-of-many-shards](old-versions-of-many-shards.md) | Each shard kept 4 MiB of old versions however little memory there was, and a node's shards now share 32 MiB. |
 | [open-blocks](open-blocks.md) | A block was charged for the bytes of its words and for its steps, and is now charged for the places of its words and the formats of its replies too. |
+| [parents-limit-unseen](parents-limit-unseen.md) | A node now also reads `hierarchical_memory_limit`, `memory.high`, and a hierarchy that `memory` shares. |
 | [patterns-for-each](patterns-for-each.md) | Each connection kept its own compiled copy of its user's key patterns, which nothing counted, and they now share one. |
 | [removed-members](removed-members.md) | Each listing passed over all the members that its request had removed, which counted for nothing, and they now count as its effort. |
 | [replies-to-copies](replies-to-copies.md) | The clients' memory was checked only when a turn ended, and it is now also checked as large replies are written. |

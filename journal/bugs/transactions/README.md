@@ -11,6 +11,7 @@
 | [long-hostage](long-hostage.md) | A long or backlogged pipeline of plain writes shared transactions across shards, so a lost shard could block its keys on healthy ones. |
 | [loose-beside-tied](loose-beside-tied.md) | `HISTORY KEY` went on waiting for a batch that had dropped its key and kept others, and got `OVERLOADED`. |
 | [loose-receipt](loose-receipt.md) | A participant that dropped its loose keys could keep a lock on a receipt that it no longer held in memory, and it now drops that lock too. |
+| [lost-shard-stops-leaderboard](lost-shard-stops-leaderboard.md) | A write now passes a stuck intent on its collection once its own timestamp is sure to be the later one. |
 | [outcomes-crowded-out](outcomes-crowded-out.md) | This bug is open: keys on a healthy shard stay blocked if their anchor is lost, and their running coordinator has had more outcomes to keep than it has room for. |
 | [patience-restarts](patience-restarts.md) | Each new leader gave a batch's silent anchor its full time again, so a planned transfer soon after a change of leader got a loose key `OVERLOADED` on a healthy shard. |
 | [read-hostage](read-hostage.md) | Reads between pipelined writes joined their transaction, so the loss of its anchor left read locks on healthy shards. |

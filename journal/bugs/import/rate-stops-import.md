@@ -1,0 +1,11 @@
+# An import under a low rate never finished
+
+`insist_on_all` now resends from the first command that has no final reply.
+
+**Who found it.** An independent model's test of connections.
+
+**How it showed.** Under `rate=400`, an import of 3,000 keys failed after a minute. It now takes 9 seconds.
+
+**The cause.** One refusal sent the whole pipeline of 500 reads again, and a user can save up only a second's worth.
+
+**The test.** `tools/defects/rate_stops_import.py`.
