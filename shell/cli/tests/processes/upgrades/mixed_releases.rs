@@ -60,10 +60,13 @@ fn a_node_leaves_its_directory_alone_until_its_peers_of_an_earlier_release_have_
     let peer = TcpListener::bind(&address).unwrap();
     cluster.add_flags(0, &format!("--join {address}"));
     cluster.restart(0);
-    for connection in peer.incoming().take(4) {
-        let mut connection = connection.unwrap();
+    peer.set_nonblocking(true).unwrap();
+    for _ in 0..4 {
+        let (mut connection, _) = eventually("a greeting", || {
+            assert!(format_of(&dir) == FORMAT - 1 && data_files(&dir) == before, "it has migrated");
+            peer.accept().ok()
+        });
         assert!(connection.read(&mut [0; 1024]).unwrap() > 0);
-        assert!(format_of(&dir) == FORMAT - 1 && data_files(&dir) == before);
         connection.write_all(&REFUSAL).unwrap();
     }
     drop(peer);
