@@ -11,7 +11,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    harness::{Cluster, Process, Traffic, eventually, fails, succeeds},
+    harness::{Cluster, Process, Traffic, archive, eventually, fails, succeeds},
     session::{Session, had_no_effect},
 };
 
@@ -52,8 +52,7 @@ fn await_standby(standby: &Cluster) {
 
 fn first_shards_report(cluster: &Cluster) -> Box<RestoreReport> {
     let ask = codec::encode(&(Some(GroupId(0)), ControlRequest::Restore(0, RestorePhase::Report)));
-    let reply: Vec<u8> =
-        Client::new(cluster.hosts()).insist(redis::cmd("ARCHIVE").arg(&ask)).unwrap();
+    let reply: Vec<u8> = Client::new(cluster.hosts()).insist(archive().arg(&ask)).unwrap();
     match codec::decode::<Vec<_>>(&reply).unwrap().pop() {
         Some(ControlResponse::Restoring(report)) => report,
         other => panic!("{other:?}"),
@@ -144,6 +143,8 @@ fn a_standby_has_every_type_and_the_users_and_moves_on_to_a_newer_backup() {
     let follower = start(&standby, &format!("restore --from {dir} --follow"));
     await_standby(&standby);
     assert!(fails(command(&standby, &format!("restore --from {dir}"))).contains("is a standby"));
+    let verdict = standby.await_calm()["verdict"].to_string();
+    assert!(verdict.contains("stand by, and serve nobody"), "{verdict}");
 
     write("HDEL big 7 8,DEL gone,ZREMRANGEBYRANK ranks 100 900,LPOP queue 700,APPEND long y");
     write("HSET bag b 2,HDEL bag a,DEL mix,SADD mix a b,HDEL tally a,INCR tally,DEL text");
