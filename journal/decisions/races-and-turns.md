@@ -1,6 +1,6 @@
 # Races for hot keys, and the turns of several
 
-**Conclusion.** The design for races was taken back, and then kept with another rule for ranks, once it had been [compared at a fixed load](#at-a-fixed-load). The rest of this entry came first.
+**Conclusion.** The design for races was taken back, and then kept with another rule for ranks, once it had been [compared at a fixed load](#at-a-fixed-load). A racer no longer locks its prize out of order, since that [deadlocked](../bugs/load/trades-both-ways-deadlock.md). The rest of this entry came first.
 
 At that time none of these designs was kept. **Of 100 fresh overload seeds, [79 pass](#the-last-count), where the aim is 97.** Other ranges gave 82, 83 and 85, so that is no gain.
 Nothing that was tried came near to mending bundles and mixed steps on distant nodes. A design for races, whole in `16c2a56e`, answers more losers in a surge, but passed no more fresh seeds.

@@ -24,6 +24,7 @@
 | [market-large-order-overloaded](market-large-order-overloaded.md) | This bug is open: a script that is too costly for its leader, and too slow in its session, gets `OVERLOADED` for ever, though its words name the limit. |
 | [order-book-collapses](order-book-collapses.md) | A thousand scripts spent the processors on reads that could lead to no commit. |
 | [order-of-locks-turns-round](order-of-locks-turns-round.md) | In a surge of races, two hot keys lost a third of their commits to the order of locks, and most losers were refused. Among hundreds of coordinators many still are. |
+| [outbox-slows-popular-seller](outbox-slows-popular-seller.md) | Appends made their list hot, which moved the anchor of every sale away from the member that needed it. |
 | [overload-never-ends](overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
 | [refused-near-sigterm](refused-near-sigterm.md) | This bug is open: on a starved machine, a pipeline of writes to hot keys can get `OVERLOADED` while another node stops, which the audit counts against P65. |
 | [refusing-script-livelocks](refusing-script-livelocks.md) | A failed attempt gave up its reservations before the read that had to prove its failure. |
@@ -39,6 +40,7 @@
 | [starved-rename](starved-rename.md) | A command that reads before it writes got `OVERLOADED` from a healthy shard, if its source was written once in each round trip. |
 | [throttled-by-one-wait](throttled-by-one-wait.md) | This bug is open: on a node that is called slow, four writes that wait for a lock get further writes of that key refused for a few seconds. One waiter used to be enough. |
 | [throttled-key](throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
+| [trades-both-ways-deadlock](trades-both-ways-deadlock.md) | A guarded overwrite was locked against the order, so trades in both directions deadlocked for half a second at a time. |
 | [txn-of-scripts-ends-node](txn-of-scripts-ends-node.md) | A request could have any number of large scripts compiled in one turn, several times over. |
 | [unanswered-racers](unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. The rule that refused exclusive holders has since given way to the leader's line. |
 | [unavailable-beside-giants](unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |
