@@ -14,11 +14,11 @@ use crate::{
     Site,
     changes::{Loose, Piece},
     files::Shelf,
-    format::{Pages, ShardFiles, shard_series},
+    format::{ShardFiles, shard_series},
     limits::files::FILE_BYTES,
 };
 
-/// The job that copies a shard's next pages.
+/// The job that copies a shard's next [pages](crate::format::Pages).
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct CopyPages {
     pub shard: usize,
@@ -65,7 +65,8 @@ impl CopyPages {
 
     /// It ends early, perhaps with no page, if the shard has no snapshot for it just now.
     pub async fn run(mut self, site: &impl Site, shelf: Shelf<'_>) -> Result<PagesCopied> {
-        let (shard, mut pages, mut seals) = (self.shard, Pages::new(), Vec::new());
+        // Small entries take many times more memory than their bytes do, so each page is encoded as it comes.
+        let (shard, mut pages, mut seals) = (self.shard, Vec::new(), Vec::new());
         let (mut bytes, mut has_new_pin) = (0, false);
         while let Some(request) = self.request(shelf.id).filter(|_| bytes < FILE_BYTES.get()) {
             let page = match site.fetch(shard, request).await? {
@@ -81,11 +82,13 @@ impl CopyPages {
             let size = codec::encoded_size(&page.entries);
             site.note_progress(size)?;
             bytes += size;
-            pages.push((page.at, page.entries));
+            pages.push(codec::encode(&(page.at, page.entries)).into_boxed_slice());
         }
         if !pages.is_empty() {
             let name = self.files.pages.push(&shard_series(shard), self.writer);
-            self.files.pages.bytes += shelf.write(&name, &pages)?;
+            pages.insert(0, codec::encode(&pages.len()).into());
+            let body = std::mem::take(&mut pages).concat();
+            self.files.pages.bytes += shelf.write_body(&name, &body)?;
         }
         Ok(PagesCopied { files: self.files, writer: self.writer, seals })
     }

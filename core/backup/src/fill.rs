@@ -106,7 +106,7 @@ impl Fill {
     }
 
     pub(crate) async fn run(self, site: &impl Site) -> Result<Filled> {
-        let room = Room::new(site, self.memory);
+        let room = Room::new(site, self.memory.min(site.sorting_memory()));
         let mut entries = self.source.read(site, &room)?;
         let (mut filled, mut targets) = (Filled::default(), BTreeMap::<u16, Target>::new());
         let (mut held, mut last_key) = ((0, 0), None::<(Blob, u16)>);

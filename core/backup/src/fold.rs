@@ -22,7 +22,8 @@ pub struct Fold {
 
 impl Fold {
     pub(crate) fn run(self, site: &impl Site, shelf: Shelf) -> Result<(Stack, Vec<Layer>)> {
-        let mut folder = Folder::new(site, shelf, self.stack, MEMORY.get());
+        let memory = MEMORY.get().min(site.sorting_memory());
+        let mut folder = Folder::new(site, shelf, self.stack, memory);
         folder.add(
             (shelf, &self.pieces),
             &self.copied_at,

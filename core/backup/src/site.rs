@@ -22,6 +22,11 @@ pub trait Site: Sync {
     /// Room for files that last until it is dropped. About so many bytes of them may be in memory.
     fn scratch(&self, memory: usize) -> Box<dyn Files>;
 
+    /// The most memory in which one job may sort changes here.
+    fn sorting_memory(&self) -> usize {
+        usize::MAX
+    }
+
     /// A number that nobody else will choose.
     fn random(&self) -> u64;
 

@@ -5,6 +5,7 @@
 
 #[cfg(all(target_os = "linux", target_env = "gnu", target_pointer_width = "64"))]
 mod cpp;
+pub mod limit;
 
 use std::{
     alloc::{GlobalAlloc, Layout},
@@ -44,6 +45,7 @@ fn flags_for_large(layout: Layout) -> c_int {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        limit::note(0, layout.size());
         match layout.size() {
             ..LARGE_BYTES => unsafe { Jemalloc.alloc(layout) },
             size => unsafe { tikv_jemalloc_sys::mallocx(size, flags_for_large(layout)).cast() },
@@ -52,6 +54,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        limit::note(0, layout.size());
         match layout.size() {
             ..LARGE_BYTES => unsafe { Jemalloc.alloc_zeroed(layout) },
             size => unsafe {
@@ -62,6 +65,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        limit::note(layout.size(), size);
         match size {
             // jemalloc would first try to grow it in place, which takes locks and seldom succeeds.
             ..LARGE_BYTES if size >= 2 * layout.size() => unsafe {
@@ -81,6 +85,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        limit::note(layout.size(), 0);
         unsafe { Jemalloc.dealloc(block, layout) }
     }
 }

@@ -47,7 +47,7 @@ use tallyport_model::step::UnixMillis;
 pub use self::{
     create::{BackupArgs, Partial, backup},
     export::{ExportArgs, export},
-    on_node::{Allowed, job_runner},
+    on_node::{Allowed, job_process, job_runner},
     promote::{PromoteArgs, promote},
     restore::{RestoreArgs, restore},
 };

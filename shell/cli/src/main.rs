@@ -100,6 +100,9 @@ fn main() -> ExitCode {
     tallyport_server::abort_on_panic();
     // The standard library keys its hashers from the operating system's entropy.
     tallyport_model::seed_hash_tables([0, 1].map(|word| RandomState::new().hash_one(word)));
+    if let Some(status) = backup::job_process() {
+        return status;
+    }
     let program = settings::with_file(settings::with_environment(Command::command()));
     let parse = |program: clap::Command| Command::from_arg_matches(&program.try_get_matches()?);
     let result = match program.map(parse) {

@@ -34,6 +34,7 @@ use crate::{
 pub const VERB: &str = "job";
 const USAGE: &str =
     "that is for `tallyport backup` and `restore`, of the release that this node runs";
+const NO_ROOM: &str = "this node has too many jobs, or too large ones";
 /// How long a question waits for its errand to end.
 const HOLD: Duration = Duration::from_secs(1);
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
@@ -46,6 +47,12 @@ const MAX_ERRANDS: usize = 128;
 /// one for so much of the node's memory, within these bounds.
 const MEMORY_PER_THREAD: [usize; 2] = [256 << 20, 512 << 20];
 const MOST_THREADS: usize = 16;
+/// The threads of each kind share so many thirty-seconds of the node's memory, which the caches give up meanwhile.
+const MEMORY_SHARES: [usize; 2] = [5, 6];
+/// A node that is too small to keep to its memory still gives an errand what the smallest that does would.
+const LEAST_MEMORY: usize = 256 << 20;
+/// The orders that wait for a thread and the results that wait for a question take at most this fraction of it.
+const WAITING_DIVISOR: usize = 32;
 /// On a core that a worker wants too, an errand gets about a tenth.
 const NICENESS: i32 = 10;
 
@@ -54,6 +61,10 @@ pub type RunErrand = Arc<dyn Fn(&[u8], &Errand) -> Result<Vec<u8>, String> + Sen
 
 /// What a running errand may use of its node.
 pub struct Errand {
+    /// The most that it may take.
+    pub memory: usize,
+    /// Whether it is of the kind that no checkpoint waits for.
+    pub is_long: bool,
     number: u64,
     /// It is gone once the errand is no longer wanted.
     shared: Weak<Progress>,
@@ -112,12 +123,15 @@ impl Errands {
         requests: Arc<ConsoleRequests>,
     ) -> io::Result<Errands> {
         let (events, inbox) = mpsc::channel();
+        let memory = config.memory.max(LEAST_MEMORY);
+        let threads = MEMORY_PER_THREAD.map(|each| (memory / each).clamp(1, MOST_THREADS));
         let keeper = Keeper {
             run: config.run_errand.clone(),
             workers: Arc::new(Workers { mailboxes, requests, memory: config.memory }),
             events: events.clone(),
-            free_threads: MEMORY_PER_THREAD
-                .map(|each| (config.memory / each).clamp(1, MOST_THREADS)),
+            free_threads: threads,
+            memory_each: [0, 1].map(|kind| memory / 32 * MEMORY_SHARES[kind] / threads[kind]),
+            waiting_room: memory / WAITING_DIVISOR,
             errands: VecDeque::new(),
             begun: 0,
         };
@@ -144,6 +158,9 @@ struct Keeper {
     events: Sender<Event>,
     /// For brief errands, and for long ones.
     free_threads: [usize; 2],
+    memory_each: [usize; 2],
+    /// The most bytes of orders and results that it keeps.
+    waiting_room: usize,
     /// In the order in which they came.
     errands: VecDeque<Kept>,
     begun: u64,
@@ -172,7 +189,10 @@ impl Keeper {
                     }
                     Err(complaint) => answer(Response::Admin(Err(complaint.into()))),
                 },
-                Ok(Event::Ended(id, is_long, result)) => {
+                Ok(Event::Ended(id, is_long, mut result)) => {
+                    if result.as_ref().is_ok_and(|it| !self.has_room_for(it.len())) {
+                        result = Err(NO_ROOM.into());
+                    }
                     self.free_threads[usize::from(is_long)] += 1;
                     if let Some(errand) = self.errands.iter_mut().find(|it| it.id == id) {
                         errand.result = Some(result);
@@ -197,8 +217,10 @@ impl Keeper {
             return Ok(&mut self.errands[place]);
         }
         let (kind, order) = rest.split_first().ok_or("this node has no such job")?;
-        if self.errands.len() >= MAX_ERRANDS {
-            return Err("this node has too many jobs");
+        let bytes = order.iter().map(String::len).sum::<usize>() / 4 * 3;
+        // mutant: waiting_jobs_are_bounded
+        if self.errands.len() >= MAX_ERRANDS || !self.has_room_for(bytes) {
+            return Err(NO_ROOM);
         }
         let order = Some(BASE64_STANDARD.decode(order.concat()).map_err(|_| USAGE)?);
         let ((progress, result, question), is_long) = (Default::default(), kind == "long");
@@ -207,13 +229,20 @@ impl Keeper {
         Ok(self.errands.back_mut().expect("it has just been added"))
     }
 
+    fn has_room_for(&self, bytes: usize) -> bool {
+        let results = self.errands.iter().filter_map(|it| it.result.as_ref()?.as_ref().ok());
+        let kept = self.errands.iter().filter_map(|it| it.order.as_ref()).chain(results);
+        kept.map(Vec::len).sum::<usize>() + bytes <= self.waiting_room
+    }
+
     fn begin_waiting(&mut self) {
         for Kept { id, is_long, order, progress, .. } in &mut self.errands {
             let free = &mut self.free_threads[usize::from(*is_long)];
             let Some(order) = order.take_if(|_| *free > 0) else { continue };
             (*free, self.begun) = (*free - 1, self.begun + 1);
             let (shared, workers) = (Arc::downgrade(progress), self.workers.clone());
-            let errand = Errand { number: self.begun, shared, workers };
+            let memory = self.memory_each[usize::from(*is_long)];
+            let errand = Errand { memory, is_long: *is_long, number: self.begun, shared, workers };
             let (id, is_long, run, events) = (*id, *is_long, self.run.clone(), self.events.clone());
             let work = move || {
                 system::lower_priority(NICENESS);

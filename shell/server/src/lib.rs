@@ -54,7 +54,7 @@ pub use crate::{
     config::{Config, FIRST_ADMIN, Security},
     data_files::salvage,
     errands::{Errand, RunErrand},
-    resources::machine_memory::MemoryBound,
+    resources::{machine_memory::MemoryBound, memory::CountedProcess},
     system::retry_while_held,
 };
 pub use worker::watchdog::abort_on_panic;

@@ -234,6 +234,11 @@ impl Cluster {
         }
     }
 
+    /// A client of its own, which begins at this node.
+    pub fn client_at(&self, node: &str) -> Client {
+        self.members.client_at(node).with_timeout(RETRY_PERIOD)
+    }
+
     /// Lends a client that begins at this node, or else at any.
     pub fn with_client<T>(&self, node: Option<String>, work: impl FnOnce(&mut Client) -> T) -> T {
         let idle_clients = || self.idle_clients.lock().expect("no holder panics");

@@ -1,36 +1,35 @@
-//! A node as the [site](Site) of the [jobs that a command gives it](super::errands).
+//! Doing the [jobs that a command gives a node](super::errands), in processes of their own.
+//!
+//! **The node never reads a job, a bucket's file or a backup's key.** It checks the place that an order names, and
+//! hands the order to a process whose memory has a hard limit. That can do no more to the node than `ARCHIVE` can. So
+//! whatever a job or a bucket holds, and whatever the S3 library does, only the job fails, and the command does it.
+//!
+//! | module | subject |
+//! |---|---|
+//! | [`child`] | starting such a process, serving it and ending it |
+//! | [`process`] | what it does |
+//! | [`wire`] | the messages between the two |
+
+mod child;
+mod process;
+mod wire;
 
 use std::{
-    path::{Path, PathBuf},
-    sync::{Arc, Mutex},
-    thread::sleep,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard},
+    thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use tallyport_backup::{Done, Job, Site, files::Files, finish_now};
-use tallyport_model::{
-    ClusterId, GroupId, codec,
-    control::{ControlRequest, ControlResponse},
-    request::{Answer, Request},
-};
+use anyhow::{Context, Result, anyhow, ensure};
+use tallyport_model::codec;
 use tallyport_server::{Errand, RunErrand};
 
-use super::{
-    crew::random,
-    encryption::Key,
-    errands::{Order, Place},
-    scratch::Scratch,
-    store::Store,
-};
+use self::child::{Child, GivenUp, shorten};
+pub use self::process::job_process;
 
-/// A job ends if a shard has not answered for so long. The command has more patience, and smaller requests.
-const SHARD_TIMEOUT: Duration = Duration::from_secs(20);
-const RESEND_PAUSE: Duration = Duration::from_millis(50);
-/// The most that one job sorts changes in, whatever the command allows.
-const MOST_MEMORY: usize = 32 << 20;
-/// So many buckets' connections are kept.
-const OPEN_STORES: usize = 4;
+/// A process keeps its connections to the bucket for the next job, for between once and twice this time.
+const IDLE_LIFETIME: Duration = Duration::from_secs(15);
 
 /// A bucket or a prefix that an admin has allowed, as `BUCKET/PREFIX/`.
 #[derive(Clone)]
@@ -51,116 +50,56 @@ impl Allowed {
 
 /// Does a node's jobs. Its scratch files go in `directory`.
 pub fn job_runner(allowed: Vec<Allowed>, directory: PathBuf) -> RunErrand {
-    let node = Node { allowed, directory, stores: Mutex::default() };
-    Arc::new(move |order, errand| match node.run(order, errand) {
-        Ok(done) => Ok(codec::encode(&done)),
-        Err(error) => Err(format!("{error:#}")),
-    })
+    let node = Arc::new(Node { allowed, directory, idle: Mutex::default() });
+    if !node.allowed.is_empty() {
+        let node = Arc::downgrade(&node);
+        _ = thread::Builder::new().name("idle-jobs".into()).spawn(move || {
+            while node.upgrade().inspect(|it| it.end_idle()).is_some() {
+                thread::sleep(IDLE_LIFETIME);
+            }
+        });
+    }
+    Arc::new(move |order, errand| node.run(order, errand).map_err(|it| shorten(&format!("{it:#}"))))
 }
 
 struct Node {
     allowed: Vec<Allowed>,
     directory: PathBuf,
-    /// The latest is last.
-    stores: Mutex<Vec<(Place, Arc<Store>)>>,
-}
-
-struct OnNode<'a> {
-    store: &'a Store,
-    directory: &'a Path,
-    cluster: ClusterId,
-    errand: &'a Errand,
+    /// The processes that have no job, and since when. The latest is last.
+    idle: Mutex<Vec<(Child, Instant)>>,
 }
 
 impl Node {
-    fn run(&self, order: &[u8], errand: &Errand) -> Result<Done> {
-        let (place, cluster, mut job): Order =
-            codec::decode(order).context("use the release that the node runs")?;
-        let cluster = cluster
-            .and_then(|id| u64::from_str_radix(&id, 16).ok())
-            .context("it names no cluster")?;
-        if let Job::Fill(fill) = &mut job {
-            fill.memory = fill.memory.min(MOST_MEMORY);
-        }
-        let store = &*self.open(place)?;
-        finish_now(job.run(&OnNode {
-            store,
-            directory: &self.directory,
-            cluster: ClusterId(cluster),
-            errand,
-        }))
-    }
-
-    fn open(&self, place: Place) -> Result<Arc<Store>> {
+    fn run(&self, order: &[u8], errand: &Errand) -> Result<Vec<u8>> {
+        let url: &str =
+            codec::take(&mut { order }).context("use the release that the node runs")?;
         // mutant: node_uses_allowed_places
-        ensure!(
-            self.allowed.iter().any(|it| it.covers(&place.url)),
-            "its --allow-backups lacks {}",
-            place.url
-        );
-        let stores = || self.stores.lock().expect("a panic stops the node");
-        if let Some((_, store)) = stores().iter().find(|(known, _)| *known == place) {
-            return Ok(store.clone());
-        }
-        let key = place.key.as_deref().map(|it| Key::parse(it).context("its key is malformed"));
-        let store = Arc::new(Store::open(place.url.clone().into())?.with_key(key.transpose()?));
-        // mutant: node_finds_witness
-        if let Some(name) = &place.witness {
-            ensure!(
-                store.read(name)?.is_some(),
-                "it finds another {store} than the command does; check its AWS_ENDPOINT"
-            );
-        }
-        let mut stores = stores();
-        stores.retain(|(known, _)| *known != place);
-        if stores.len() == OPEN_STORES {
-            stores.remove(0);
-        }
-        stores.push((place, store.clone()));
-        Ok(store)
-    }
-}
-
-impl Site for OnNode<'_> {
-    fn files(&self) -> &dyn Files {
-        self.store
-    }
-
-    fn scratch(&self, memory: usize) -> Box<dyn Files> {
-        Box::new(Scratch::new(self.directory.into(), memory))
-    }
-
-    fn random(&self) -> u64 {
-        random()
-    }
-
-    fn note_progress(&self, bytes: usize) -> Result<()> {
-        ensure!(self.errand.note_progress(bytes), "it has been given up");
-        Ok(())
-    }
-
-    async fn send(&self, shard: usize, request: &ControlRequest) -> Result<ControlResponse> {
-        self.send_paced(shard, |_| request.clone()).await
-    }
-
-    async fn send_paced(
-        &self,
-        shard: usize,
-        mut request: impl FnMut(Option<u32>) -> ControlRequest,
-    ) -> Result<ControlResponse> {
-        let deadline = Instant::now() + SHARD_TIMEOUT;
-        loop {
-            let request =
-                Request::Control { shard: Some(GroupId(shard as u16)), control: request(None) };
-            match self.errand.ask(Request::ForCluster(self.cluster, request.into())) {
-                Some(Answer::Control(mut all)) => {
-                    return all.pop().context("it is in another cluster");
-                }
-                _ if deadline < Instant::now() => bail!("shard {shard} does not answer it"),
-                _ => self.note_progress(0)?,
+        ensure!(self.allowed.iter().any(|it| it.covers(url)), "its --allow-backups lacks {url}");
+        let mut child = self.free_child().context("it cannot start a process")?;
+        let result = child.run((order, &self.directory), errand).inspect_err(|error| {
+            if !error.is::<GivenUp>() {
+                tracing::warn!("a backup's job has failed: {:?}", format!("{error:#}"));
             }
-            sleep(RESEND_PAUSE);
+        })?;
+        self.idle().push((child, Instant::now()));
+        result.map_err(|complaint| anyhow!(complaint))
+    }
+
+    fn free_child(&self) -> Result<Child> {
+        loop {
+            let Some((mut child, _)) = self.idle().pop() else { return Child::start() };
+            if !child.has_ended() {
+                return Ok(child);
+            }
         }
+    }
+
+    fn end_idle(&self) {
+        self.idle().retain(|(_, since)| since.elapsed() < IDLE_LIFETIME);
+    }
+
+    fn idle(&self) -> MutexGuard<'_, Vec<(Child, Instant)>> {
+        self.idle.lock().expect("a panic stops the node")
     }
 }
 

@@ -209,6 +209,19 @@ impl Store {
         Ok(self.read_version(name)?.map(|it| it.contents))
     }
 
+    /// Whether there is such a file, which must not be empty. It needs no key.
+    pub fn has(&self, name: &str) -> Result<bool> {
+        Ok(self.read_stored(name, 0..1)?.is_some())
+    }
+
+    fn read_stored(&self, name: &str, range: Range<u64>) -> Result<Option<Vec<u8>>> {
+        let bytes = match &self.bucket {
+            Some(bucket) => self.retry(|| bucket.read_range(name, range.clone())),
+            None => read_range(&self.location.join(name), range),
+        };
+        bytes.with_context(|| format!("cannot read {self}/{name}"))
+    }
+
     /// As [`Store::read`], for a file that may then be replaced.
     pub fn read_version(&self, name: &str) -> Result<Option<Version>> {
         let version = match &self.bucket {
@@ -262,13 +275,7 @@ impl Store {
             return Ok(Some(Vec::new()));
         };
         let (start, end) = (first.start, last.end);
-        let bytes = match &self.bucket {
-            Some(bucket) => self.retry(|| bucket.read_range(name, start..end)),
-            None => read_range(&self.location.join(name), start..end),
-        };
-        let Some(bytes) = bytes.with_context(|| format!("cannot read {self}/{name}"))? else {
-            return Ok(None);
-        };
+        let Some(bytes) = self.read_stored(name, start..end)? else { return Ok(None) };
         ensure!(bytes.len() as u64 == end - start, "{self}/{name} is damaged or cut short");
         let part = |it: &Range<u64>| &bytes[(it.start - start) as usize..(it.end - start) as usize];
         let open = |it| Ok(self.decrypt(name, part(it))?.unwrap_or_else(|| part(it).to_vec()));
@@ -525,9 +532,14 @@ fn create_durably(path: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) ->
 
 /// Returns no bytes if the file ends before the range does.
 fn read_range(path: &Path, range: Range<u64>) -> Result<Option<Vec<u8>>> {
-    let mut bytes = vec![0; (range.end - range.start) as usize];
-    match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, range.start)) {
-        Ok(()) => Ok(Some(bytes)),
+    let read = |file: File| {
+        // The range may be forged, so nothing is allocated for bytes that are not there.
+        let length = if range.end <= file.metadata()?.len() { range.end - range.start } else { 0 };
+        let mut bytes = vec![0; length as usize];
+        file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
+    };
+    match File::open(path).and_then(read) {
+        Ok(bytes) => Ok(Some(bytes)),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(Some(Vec::new())),
         Err(error) => Err(error.into()),

@@ -7,7 +7,11 @@
 //! Its thread may get no turn, so the threads that load large rows [check too](LoadMonitor).
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    fmt::Display,
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -178,11 +182,44 @@ impl LoadMonitor {
     }
 }
 
-/// The process's resident size, where the system tells it.
+/// The IDs of the processes that work for this one.
+static COUNTED_PROCESSES: Mutex<Vec<u32>> = Mutex::new(Vec::new());
+
+/// While this lasts, another process's memory counts as the node's, so that the caches give way to it.
+pub struct CountedProcess(u32);
+
+impl CountedProcess {
+    /// Takes the ID of a process that runs the same program.
+    pub fn new(id: u32) -> CountedProcess {
+        counted_processes().push(id);
+        CountedProcess(id)
+    }
+}
+
+impl Drop for CountedProcess {
+    fn drop(&mut self) {
+        counted_processes().retain(|&id| id != self.0);
+    }
+}
+
+fn counted_processes() -> MutexGuard<'static, Vec<u32>> {
+    COUNTED_PROCESSES.lock().expect("a panic stops the node")
+}
+
+/// The resident size of the process and of [those that work for it](CountedProcess), where the system tells it.
 pub fn resident() -> Option<usize> {
-    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let pages: usize = sizes.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size())
+    let (pages, _) = resident_pages("self")?;
+    let others = counted_processes().clone();
+    let others = others.iter().filter_map(resident_pages);
+    let others: usize = others.map(|(all, of_files)| all.saturating_sub(of_files)).sum();
+    Some((pages + others) * rustix::param::page_size())
+}
+
+/// All that a process has, and those of files, such as the program's own.
+fn resident_pages(process: impl Display) -> Option<(usize, usize)> {
+    let sizes = std::fs::read_to_string(format!("/proc/{process}/statm")).ok()?;
+    let mut sizes = sizes.split(' ').skip(1).map(|it| it.parse().ok());
+    sizes.next()?.zip(sizes.next()?)
 }
 
 #[cfg(test)]
