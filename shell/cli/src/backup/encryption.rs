@@ -11,6 +11,7 @@ use std::{
     io::{Read, Write},
     iter::once,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use age::{
@@ -48,9 +49,13 @@ pub struct KeyFile {
     /// `openssl rand -base64 32`
     #[arg(long, value_name = "FILE", help_heading = "Security")]
     key_file: Option<PathBuf>,
+    /// A pipe can be read only once.
+    #[arg(skip)]
+    passphrase: OnceLock<Passphrase>,
 }
 
 /// The secret in a key file.
+#[derive(Clone)]
 struct Passphrase {
     secret: SecretString,
     /// Why the file may be the wrong key although it looks like the right one.
@@ -65,7 +70,7 @@ impl KeyFile {
     /// Gives a store the key of the backup that it holds.
     pub fn unlock(&self, store: Store) -> Result<Store> {
         let Some(path) = &self.key_file else { return Ok(store) };
-        let Passphrase { secret, caveat } = read_passphrase(path)?;
+        let Passphrase { secret, caveat } = self.passphrase(path)?;
         let wrapped = store.read(KEY)?.with_context(|| {
             format!("{store} has no {KEY}, so it is no encrypted backup; leave out --key-file if it is a plain one")
         })?;
@@ -85,7 +90,7 @@ impl KeyFile {
     /// The same, for a store that is given a new key if it is empty.
     pub fn unlock_or_create(&self, store: Store) -> Result<Store> {
         let Some(path) = &self.key_file else { return Ok(store) };
-        let passphrase = read_passphrase(path)?;
+        let passphrase = self.passphrase(path)?;
         if store.prepare()? && store.read(KEY)?.is_none() {
             let key = Key::new(x25519::Identity::generate());
             match store.replace(KEY, None, random() as u32, &key.wrap(passphrase.secret)?) {
@@ -95,6 +100,12 @@ impl KeyFile {
             }
         }
         self.unlock(store)
+    }
+
+    fn passphrase(&self, path: &Path) -> Result<Passphrase> {
+        let passphrase =
+            self.passphrase.get().cloned().map_or_else(|| read_passphrase(path), Ok)?;
+        Ok(self.passphrase.get_or_init(|| passphrase).clone())
     }
 }
 
@@ -221,7 +232,7 @@ mod tests {
 
     fn key_file(directory: &Path, contents: impl AsRef<[u8]>) -> KeyFile {
         fs::write(directory.join("secret"), contents).unwrap();
-        KeyFile { key_file: Some(directory.join("secret")) }
+        KeyFile { key_file: Some(directory.join("secret")), passphrase: OnceLock::new() }
     }
 
     fn complaint<T>(result: Result<T>) -> String {
@@ -316,6 +327,43 @@ mod tests {
         assert!(complaint(open().read("replaced")).contains("give --key-file"));
         let wrong = key_file(directory.path(), &SECRET[1..]);
         assert!(complaint(wrong.unlock_or_create(open())).contains("wrong key"));
+    }
+
+    #[test]
+    fn a_key_from_a_pipe_resumes_a_backup_and_begins_it_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || Store::open(directory.path().join("backup")).unwrap();
+        let first = key_file(directory.path(), SECRET).unlock_or_create(open()).unwrap();
+        first.write("page", b"gold").unwrap();
+
+        let (pipe, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(SECRET.as_bytes()).unwrap();
+        drop(writer);
+        let path = format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&pipe));
+        let piped = KeyFile { key_file: Some(path.into()), passphrase: OnceLock::new() };
+        for _ in 0..2 {
+            let store = piped.unlock_or_create(open()).unwrap();
+            assert_eq!(store.read("page").unwrap().unwrap(), b"gold");
+        }
+    }
+
+    /// The manual tells operators to open them so.
+    #[test]
+    fn a_pack_is_age_files_that_each_begin_with_the_formats_line() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup");
+        let store = Store::open(path.clone()).unwrap();
+        let store = key_file(directory.path(), SECRET).unlock_or_create(store).unwrap();
+        store.write_parts("pack", &[b"gold".into(), b"gems".into()]).unwrap();
+
+        let [wrapped, pack] = [KEY, "pack"].map(|name| fs::read(path.join(name)).unwrap());
+        let text = age::decrypt(&scrypt::Identity::new(SECRET.into()), &wrapped).unwrap();
+        let identity: x25519::Identity = str::from_utf8(&text).unwrap().trim().parse().unwrap();
+        let starts =
+            (0..pack.len()).filter(|&at| pack[at..].starts_with(b"age-encryption.org/v1\n"));
+        let edges = Vec::from_iter(starts.chain([pack.len()]));
+        let open = |it: &[usize]| age::decrypt(&identity, &pack[it[0]..it[1]]).unwrap();
+        assert_eq!(Vec::from_iter(edges.windows(2).map(open)), [b"gold", b"gems"]);
     }
 
     #[test]
