@@ -25,6 +25,7 @@ use crate::{
 #[derive(Default, Serialize, Deserialize)]
 pub struct Base {
     /// It covers so many of the first segments.
+    #[serde(deserialize_with = "crate::format::count_of_files")]
     pub(crate) segments: u64,
     /// The last position in those.
     pub(crate) last: Position,

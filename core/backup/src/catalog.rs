@@ -33,12 +33,16 @@ impl<'a> Catalog<'a> {
         if let Some(pieces) = old().get(&number) {
             return Ok(pieces.clone());
         }
-        let (pieces, size) = match number < layout.old_segments {
-            true => shelf
-                .index_old_segment(&name)
-                .inspect(|it| _ = old().insert(number, it.0.clone()))?,
-            false => shelf.read(&name)?,
-        };
+        let is_old = number < layout.old_segments;
+        let (pieces, size) =
+            if is_old { shelf.index_old_segment(&name)? } else { shelf.read(&name)? };
+        let Manifest { splits, shards, .. } = self.manifest;
+        let shards = splits.as_ref().map_or(shards.len(), |it| it.shard_count().into());
+        let fits = |it: &Piece| usize::from(it.shard) < shards && it.extent.is_plausible();
+        anyhow::ensure!(pieces.iter().all(fits), shelf.damaged(&name));
+        if is_old {
+            old().insert(number, pieces.clone());
+        }
         host.note_progress(size).map(|()| pieces)
     }
 

@@ -16,7 +16,10 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use crate::files::{Checked, Shelf};
+use crate::{
+    files::{Checked, Shelf},
+    limits::changes::{MOST_FILE_BYTES, RUN_BYTES},
+};
 
 /// Where a piece lies.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +134,15 @@ impl Extent {
         self.length
     }
 
+    pub(crate) fn is_plausible(&self) -> bool {
+        self.place().end <= MOST_FILE_BYTES
+    }
+
+    /// One that is forged may end beyond any file.
+    fn place(&self) -> Range<u64> {
+        self.start..self.start.saturating_add(self.length)
+    }
+
     fn name(&self) -> &str {
         str::from_utf8(&self.file).unwrap_or_default()
     }
@@ -161,8 +173,14 @@ impl Shelf<'_> {
 
     /// Reads and checks these pieces in turn, with one request for those that lie side by side.
     pub fn read_pieces(self, extents: &[Extent]) -> impl Iterator<Item = Result<Vec<u8>>> {
-        let follows = |one: &Extent, next: &Extent| {
-            one.file == next.file && one.start + one.length == next.start
+        let mut bytes = 0;
+        let follows = move |one: &Extent, next: &Extent| {
+            bytes = one.length.saturating_add(bytes);
+            let follows = one.file == next.file
+                && one.place().end == next.start
+                && next.length.saturating_add(bytes) <= RUN_BYTES;
+            bytes = if follows { bytes } else { 0 };
+            follows
         };
         extents.chunk_by(follows).flat_map(move |run| match self.read_run(run) {
             Ok(bodies) => bodies.into_iter().map(Ok).collect(),
@@ -172,7 +190,7 @@ impl Shelf<'_> {
 
     fn read_run(self, run: &[Extent]) -> Result<Vec<Vec<u8>>> {
         let name = run[0].name();
-        let places: Vec<_> = run.iter().map(|it| it.start..it.start + it.length).collect();
+        let places: Vec<_> = run.iter().map(Extent::place).collect();
         let bodies = self.files.read_parts(name, &places)?.ok_or_else(|| self.missing(name))?;
         // mutant: backup_piece_checked
         let is_whole =

@@ -17,7 +17,7 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use tallyport_model::{
     GroupId, SlotMap, Timestamp,
     backup::ShardCopy,
@@ -61,6 +61,10 @@ pub struct Manifest {
     /// So is this.
     #[serde(skip)]
     pub layout: Layout,
+    /// Whether the run that made the latest checkpoint meant to make another. It is stored as a
+    /// [mark](Series::set_mark) on the bases.
+    #[serde(skip)]
+    pub is_growing: bool,
 }
 
 /// What a manifest has had since format 5.
@@ -152,6 +156,17 @@ impl Series {
         file_name(series, number, writer)
     }
 
+    /// Ends it with a writer of no files, or with none such. Every release reads it as the same files either way.
+    pub fn set_mark(&mut self, is_marked: bool) {
+        self.writers.retain(|&(_, count)| count > 0);
+        self.writers.extend(is_marked.then_some((0, 0)));
+    }
+
+    /// Whether it has that mark.
+    pub fn is_marked(&self) -> bool {
+        self.writers.last().is_some_and(|&(_, count)| count == 0)
+    }
+
     /// The name of one of the files.
     pub fn name(&self, series: &str, number: u64) -> String {
         file_name(series, number, self.last_writer(number + 1).expect("there are so many"))
@@ -164,15 +179,20 @@ impl Series {
 
     /// The names of the files from this number on.
     pub fn names_from(&self, series: &str, first: u64) -> Vec<String> {
-        let of_writer = |(writer, numbers): (u32, Range<u64>)| {
-            (numbers.start.max(first)..numbers.end).map(move |it| file_name(series, it, writer))
+        self.each_name(series.into(), first).collect()
+    }
+
+    /// The same, one at a time. A forged series may have any number of them.
+    pub fn each_name(&self, series: String, first: u64) -> impl Iterator<Item = String> {
+        let of_writer = move |(writer, numbers): (u32, Range<u64>)| {
+            (numbers.start.max(first)..numbers.end).map(move |it| (it, writer))
         };
-        self.runs().flat_map(of_writer).collect()
+        self.runs().flat_map(of_writer).map(move |(it, writer)| file_name(&series, it, writer))
     }
 
     /// How many files it has.
     pub fn count(&self) -> u64 {
-        self.writers.iter().map(|(_, count)| count).sum()
+        self.runs().last().map_or(0, |(_, numbers)| numbers.end)
     }
 
     /// Who wrote the last of so many files, if there are so many. It is 0 for none.
@@ -189,11 +209,17 @@ impl Series {
 
     /// Each writer in turn, with the numbers of its files.
     fn runs(&self) -> impl Iterator<Item = (u32, Range<u64>)> {
-        self.writers.iter().scan(0, |next, &(writer, count)| {
-            *next += count;
-            Some((writer, *next - count..*next))
+        self.writers.iter().scan(0, |next: &mut u64, &(writer, count)| {
+            let first = std::mem::replace(next, next.saturating_add(count));
+            Some((writer, first..*next))
         })
     }
+}
+
+/// Reads how many files of a series there are, unless that is so many that it must be forged.
+pub(crate) fn count_of_files<'a, D: Deserializer<'a>>(from: D) -> Result<u64, D::Error> {
+    let count = u64::deserialize(from)?;
+    if count < 1 << 60 { Ok(count) } else { Err(D::Error::custom("there are too many files")) }
 }
 
 fn file_name(series: &str, number: u64, writer: u32) -> String {

@@ -196,7 +196,10 @@ impl<'a, S: Site> Folder<'a, S> {
             coverage::reached("backup: layers are merged");
             let layers = self.stack.keys.split_off(first).into_iter();
             let mut merge = Merge::new(layers.map(|it| rows(self.site, self.shelf, it)))?;
-            self.push(level + 1, std::iter::from_fn(|| merge.take_row().transpose()))?;
+            self.push(
+                level.saturating_add(1),
+                std::iter::from_fn(|| merge.take_row().transpose()),
+            )?;
         }
         Ok(())
     }

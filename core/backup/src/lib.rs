@@ -49,4 +49,6 @@ pub use self::{
 };
 
 #[cfg(test)]
+mod fuzz;
+#[cfg(test)]
 mod tests;

@@ -11,6 +11,14 @@ pub(crate) mod bases {
     pub const MEMORY: Threshold = Threshold::new(32 << 20, 2000);
 }
 
+/// For `changes.rs`.
+pub(crate) mod changes {
+    /// Pieces that lie side by side are read with one request, up to so many bytes.
+    pub const RUN_BYTES: u64 = 4 << 20;
+    /// No file of pieces is nearly so large, and no sum of such sizes overflows.
+    pub const MOST_FILE_BYTES: u64 = 1 << 34;
+}
+
 /// For `files.rs`.
 pub(crate) mod files {
     use tallyport_model::Threshold;
@@ -60,6 +68,10 @@ pub(crate) mod replay {
 pub(crate) mod sorter {
     /// A record's place must fit in half a word, with room for the piece that fills a sorter.
     pub const MOST_BYTES: usize = 1 << 30;
+    /// About what a change of a field takes once it is decoded, with the room that sorting it needs.
+    pub const DECODED_BYTES: usize = 256;
+    /// Keys' changes are counted in so many groups. It is a prime, so that all bits of a cursor matter.
+    pub const TALLIES: usize = 509;
 }
 
 /// For `stage.rs`.
@@ -70,6 +82,8 @@ pub(crate) mod stage {
     pub const SEGMENTS_AT_ONCE: Threshold = Threshold::new(64, 3);
     /// It sends the net changes whenever they take so much memory.
     pub const MEMORY: Threshold = Threshold::new(4 << 20, 5000);
+    /// It decodes the changes of so many keys before it sends any.
+    pub const KEYS_AT_ONCE: Threshold = Threshold::new(4096, 5);
 }
 
 /// For `take/checkpoint.rs`.

@@ -71,7 +71,8 @@ impl Source {
     pub fn bytes(&self) -> u64 {
         let Stack { keys, early_outcomes, outcomes } = &self.stack;
         let layers = [keys, early_outcomes, early_outcomes, outcomes].into_iter().flatten();
-        layers.map(|it| it.bytes).sum::<u64>()
+        // Forged sizes must overflow neither this sum nor that of all shards.
+        layers.map(|it| it.bytes).fold(0, u64::saturating_add).min(1 << 47)
             + self.pages.bytes
             + self.pieces.iter().map(Extent::size).sum::<u64>()
     }
@@ -100,8 +101,8 @@ impl Source {
         let sorted = sorter.finish().flat_map(|(name, net)| net.into_rows(name)).map(Ok);
         let layers = layers(|it| &it.keys).map(|(shelf, layer)| layers::rows(site, shelf, layer));
         let changes = Merge::new(layers.chain([Box::new(sorted) as Rows]))?;
-        let names = self.pages.names(&shard_series(self.shard.into()));
-        let pages = names.into_iter().flat_map(move |name| pages_in(site, kept, name));
+        let names = self.pages.each_name(shard_series(self.shard.into()), 0);
+        let pages = names.flat_map(move |name| pages_in(site, kept, name));
         let keys = RollForward::new(Box::new(pages), &self.copied_at, changes);
         Ok(Entries { shard: self.shard, keys, early_ids, outcomes })
     }

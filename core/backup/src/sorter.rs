@@ -1,17 +1,18 @@
 //! Sorting changes by key in memory.
 //!
-//! They are kept as they were encoded, and only a word for each is sorted. They are decoded one key at a time.
+//! They are kept as they were encoded, and only a word for each is sorted. They are decoded one key at a time, and
+//! then take many times their bytes, so the room for the busiest key's counts too.
 
 use tallyport_model::{
     Blob,
     codec::{self, Malformed},
-    history::{Change, Position},
+    history::{Change, Position, Target},
     request::Receipt,
     step::UnixMillis,
 };
 
 use crate::{
-    limits::sorter::MOST_BYTES,
+    limits::sorter::{DECODED_BYTES, MOST_BYTES, TALLIES},
     net::{Age, Name, NetChange, cursor_of},
 };
 
@@ -67,12 +68,17 @@ pub struct Sorter {
     records: Vec<u8>,
     /// Each record's cursor, and then its place. So a key's records sort in the order in which they came.
     index: Vec<u64>,
+    /// How many changes of fields there are, for each remainder of a cursor. No key has more than the greatest.
+    tallies: Vec<usize>,
+    greatest_tally: usize,
 }
 
 impl Sorter {
     /// Whether it takes about so much memory.
     pub fn is_full(&self, memory: usize) -> bool {
-        self.records.len() + size_of_val(&self.index[..]) >= memory.min(MOST_BYTES)
+        // mutant: sorter_counts_decoded_key
+        let decoded = self.greatest_tally * DECODED_BYTES;
+        self.records.len() + size_of_val(&self.index[..]) + decoded >= memory.min(MOST_BYTES)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -81,12 +87,25 @@ impl Sorter {
 
     /// Takes a key's next change, from a [`Part`].
     pub fn add(&mut self, (key, changes): (&[u8], &[u8]), age: Age) {
-        self.index.push(u64::from(cursor_of(key)) << 32 | self.records.len() as u64);
+        let cursor = cursor_of(key);
+        self.count(cursor, changes);
+        self.index.push(u64::from(cursor) << 32 | self.records.len() as u64);
         codec::put_number(
             u64::from(age.lacking) << 1 | u64::from(age.is_after_pages),
             &mut self.records,
         );
         self.records.extend_from_slice(changes);
+    }
+
+    fn count(&mut self, cursor: u32, mut changes: &[u8]) {
+        let (_key, count): (&[u8], usize) = codec::take(&mut changes).expect("it has been read");
+        // The changes of a string come to one as they are decoded.
+        if count > 1 || codec::take(&mut changes).is_ok_and(|it: Target| it != Target::Key) {
+            self.tallies.resize(TALLIES, 0);
+            let tally = &mut self.tallies[cursor as usize % TALLIES];
+            *tally += count;
+            self.greatest_tally = self.greatest_tally.max(*tally);
+        }
     }
 
     /// Each key's net change, in the order of a shard's rows.
@@ -128,4 +147,39 @@ fn apply(mut record: &[u8], keys: &mut Vec<(Name, NetChange)>) -> Result<(), Mal
     let expiry = take_changes(&mut record, |change| net.apply(change, age))?;
     net.head.expires = expiry.map(|(_, after)| after).or(net.head.expires);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::history::{Edit, KeyChanges, OldValue};
+
+    use super::*;
+
+    /// Fills a sorter with changes of so many sets, and returns its records' size and the largest decoded key's.
+    fn sizes_when_full(memory: usize, sets: i64) -> (usize, usize) {
+        let mut sorter = Sorter::default();
+        for turn in 0.. {
+            let add = |it: i64| Change {
+                target: Target::Member((turn * 10 + it).into()),
+                edit: Edit::Replace { before: OldValue::Absent, after: Some(Blob::default()) },
+            };
+            let (key, changes) = (Blob::from(turn % sets), (0..10).map(add).collect());
+            let record = KeyChanges { key: key.clone(), changes, expiry: None, previous: 0 };
+            sorter.add((&key, &codec::encode(&record)), Age { lacking: 0, is_after_pages: true });
+            if sorter.is_full(memory) {
+                break;
+            }
+        }
+        let records = sorter.records.len();
+        (records, sorter.finish().map(|(_, net)| size_of_val(&net.fields[..])).max().unwrap())
+    }
+
+    #[test]
+    fn a_busy_key_fits_in_the_memory_once_it_is_decoded() {
+        const MEMORY: usize = 4 << 20;
+        let (records, decoded) = sizes_when_full(MEMORY, 1);
+        assert!(records + decoded <= MEMORY, "{records} and {decoded}");
+        let (records, _) = sizes_when_full(MEMORY, 10_000);
+        assert!(records > MEMORY * 3 / 4, "many keys leave room for only {records}");
+    }
 }

@@ -147,17 +147,35 @@ impl Stage {
         (sorter, outcomes): (Sorter, Vec<Item>),
         ends_round: bool,
     ) -> Result<()> {
-        let mut items = Vec::new();
-        for (name, net) in sorter.finish() {
-            let patches =
-                net.into_patches(name.key).context("the backup's changes do not fit together")?;
-            items.extend(patches.into_iter().map(Item::Patch));
+        // Patches take many times the sorter's memory, so only a few are made at a time.
+        let (mut items, mut keys) = (Vec::new(), sorter.finish().peekable());
+        loop {
+            for (name, net) in keys.by_ref().take(crate::limits::stage::KEYS_AT_ONCE.get()) {
+                let patches = net.into_patches(name.key);
+                let patches = patches.context("the backup's changes do not fit together")?;
+                items.extend(patches.into_iter().map(Item::Patch));
+            }
+            if keys.peek().is_none() {
+                break;
+            }
+            let mut chunks = standby::divide(items);
+            items = chunks.pop().unwrap_or_default();
+            self.send_chunks(site, chunks, false).await?;
         }
         let mut chunks = standby::divide(items.into_iter().chain(outcomes));
         chunks.resize(chunks.len().max(ends_round.into()), Vec::new());
+        self.send_chunks(site, chunks, ends_round).await
+    }
+
+    async fn send_chunks(
+        &mut self,
+        site: &impl Site,
+        chunks: Vec<Vec<Item>>,
+        ends_round: bool,
+    ) -> Result<()> {
         let (Round { follower, from, to, .. }, shard) = (self.round.clone(), self.shard);
-        let end = self.number + chunks.len() as u32;
-        for (number, items) in (self.number..).zip(chunks) {
+        let end = self.number.checked_add(chunks.len() as u32).context("it has too many chunks")?;
+        for (number, items) in (self.number..end).zip(chunks) {
             let is_last = ends_round && number + 1 == end;
             let header =
                 Chunk { epoch: follower.epoch, from, to, number, is_last, items: Vec::new() };

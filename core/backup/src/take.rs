@@ -7,7 +7,7 @@ mod checkpoint;
 
 use std::{
     collections::BTreeMap,
-    sync::{Mutex, MutexGuard},
+    sync::{Mutex, MutexGuard, atomic::AtomicBool},
 };
 
 use anyhow::{Result, bail, ensure};
@@ -36,6 +36,8 @@ pub struct Backup {
     pub id: u64,
     /// The shards that a partial backup leaves out.
     pub excluded: ExcludedShards,
+    /// Whether another checkpoint is to follow the next.
+    pub will_grow: AtomicBool,
     /// The number in the names of this run's files.
     writer: u32,
     /// The same for each shard's pages, since a job that is tried again takes a new one.
@@ -60,7 +62,8 @@ impl Backup {
         let missing = manifest.missing_shards().into_iter().map(GroupId).collect();
         let (id, excluded) = (manifest.id, ExcludedShards::new(missing, &manifest.slots()));
         let (manifest, save, page_writers) = (manifest.into(), save.into(), Mutex::default());
-        Backup { id, excluded, writer, page_writers, lease_seconds, manifest, save }
+        let will_grow = AtomicBool::new(false);
+        Backup { id, excluded, will_grow, writer, page_writers, lease_seconds, manifest, save }
     }
 
     /// Takes the first leases.

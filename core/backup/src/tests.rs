@@ -81,7 +81,7 @@ fn a_hash_from_an_old_backup_gets_its_size_from_its_fields() {
 
 /// Counters and hashes of counters, by their rows. A string's row has no field.
 #[derive(Clone, Default)]
-struct State {
+pub struct State {
     rows: BTreeMap<(Name, Option<FieldKey>), Blob>,
     ids: Vec<Blob>,
 }
@@ -157,7 +157,7 @@ const PAGES_END: u64 = 60;
 const LEASE_BEGINS: u64 = 30;
 
 /// A backup whose pages are of several timestamps, with bases here and there. Returns the state after each commit.
-fn random_backup(host: &Offline, rng: &mut fastrand::Rng) -> (Manifest, Vec<State>) {
+pub fn random_backup(host: &Offline, rng: &mut fastrand::Rng) -> (Manifest, Vec<State>) {
     let (mut states, mut commits) = (vec![State::default()], Vec::new());
     for at in 1..400 {
         let mut state = states[states.len() - 1].clone();

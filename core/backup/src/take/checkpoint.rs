@@ -1,6 +1,9 @@
 //! The checkpoints of a continuous backup, each of which copies every shard's changes up to one time.
 
-use std::{mem, sync::Mutex};
+use std::{
+    mem,
+    sync::{Mutex, atomic::Ordering::Relaxed},
+};
 
 use anyhow::Result;
 use tallyport_model::{
@@ -67,6 +70,7 @@ impl Backup {
         self.save(|manifest| {
             manifest.checkpoints = Some(checkpoint.extend(manifest.checkpoints, latest_wall));
             manifest.changes = changes.clone();
+            manifest.is_growing = self.will_grow.load(Relaxed);
             manifest.settings.clone_from(&settings);
             manifest.pasts.extend(&pasts, checkpoint.at);
         })

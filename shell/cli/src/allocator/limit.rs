@@ -2,17 +2,25 @@
 //!
 //! The process ends before the allocation that would pass the limit. In any other process nothing is counted.
 
-use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
+use std::{
+    fs::File,
+    io::Read,
+    sync::atomic::{AtomicIsize, Ordering::Relaxed},
+};
 
 /// The status with which the process ends.
 pub const EXIT_CODE: i32 = 12;
 /// No block takes less.
 const GRAIN: usize = 16;
+/// The resident size is looked at whenever this fraction of the limit has been allocated.
+const UNCHECKED_DIVISOR: isize = 8;
 
 /// It is 0 while there is none.
 static LIMIT: AtomicIsize = AtomicIsize::new(0);
 /// What has been allocated since the first limit was set, less what has been freed.
 static HELD: AtomicIsize = AtomicIsize::new(0);
+/// What has been allocated since the resident size was looked at.
+static UNCHECKED: AtomicIsize = AtomicIsize::new(0);
 
 pub fn set(bytes: usize) {
     LIMIT.store(bytes.clamp(1, isize::MAX as usize / 2) as isize, Relaxed);
@@ -37,4 +45,21 @@ fn count(old: usize, new: usize) {
         // SAFETY: this may be called at any time.
         unsafe { libc::_exit(EXIT_CODE) }
     }
+    // Free pages are kept for a moment, since most are soon used again. The rest must not pile up.
+    let most_unchecked = LIMIT.load(Relaxed) / UNCHECKED_DIVISOR;
+    if growth > 0 && UNCHECKED.fetch_add(growth, Relaxed) + growth > most_unchecked {
+        UNCHECKED.store(0, Relaxed);
+        if own_bytes().is_some_and(|it| it + growth.max(most_unchecked) > LIMIT.load(Relaxed)) {
+            super::release();
+        }
+    }
+}
+
+/// The resident size without the program's own file, where the system tells it. It allocates nothing.
+fn own_bytes() -> Option<isize> {
+    let mut text = [0; 200];
+    let length = File::open("/proc/self/statm").ok()?.read(&mut text).ok()?;
+    let sizes = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1);
+    let mut pages = sizes.map(|it| it.parse::<isize>().ok());
+    Some((pages.next()?? - pages.next()??) * rustix::param::page_size() as isize)
 }

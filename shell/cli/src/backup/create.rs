@@ -212,6 +212,7 @@ impl Backup {
 
     /// Copies the pages, and makes a checkpoint. With an `interval`, it goes on making them.
     fn run(&self, interval: Option<Duration>) -> Result<()> {
+        self.run.will_grow.store(interval.is_some(), Relaxed);
         if let Err(error) = self.copy_all_pages().and_then(|()| self.make_checkpoint()) {
             if !error.is::<Outage>() {
                 self.run.save(|_| ()).ok();
@@ -255,6 +256,7 @@ impl Backup {
                 sleep(POLL_INTERVAL.min(interval.saturating_sub(began.elapsed())));
             }
             (began, is_last) = (Instant::now(), is_stopping());
+            self.run.will_grow.store(!is_last, Relaxed);
             let clocks_read = if is_last { self.await_clocks() } else { Ok(()) };
             match clocks_read.and_then(|()| self.make_checkpoint()) {
                 Err(error) if error.is::<Stopped>() => bail!(self.describe_cut_short()),

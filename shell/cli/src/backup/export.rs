@@ -12,7 +12,10 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
 use tallyport_backup::replay::{Room, Source};
-use tallyport_model::{Blob, GroupId, Slot, history::Partition};
+use tallyport_model::{
+    Blob, GroupId, Slot,
+    history::{Partition, Position},
+};
 use tallyport_redis::Pattern;
 
 use self::{lines::Lines, output::Output};
@@ -28,6 +31,10 @@ use super::{
 };
 use crate::history::{ignore_closed_output, part};
 
+/// A backup whose command was killed counts as growing for a day. If it grows after that, the parts that begin in
+/// the next day are refused.
+const ABANDONED_AFTER_MILLIS: i64 = 24 * 3_600_000;
+
 #[derive(clap::Args)]
 pub struct ExportArgs {
     /// The directory or s3://BUCKET/PREFIX that `tallyport backup` wrote
@@ -40,7 +47,8 @@ pub struct ExportArgs {
     /// Export only the keys like this, such as 'wallet:*'; may be repeated
     #[arg(long = "match", value_name = "PATTERN")]
     patterns: Vec<OsString>,
-    /// Export only the Ith of N shares of the keys, counted from 0 or from 1
+    /// Export only the Ith of N shares of the keys, counted from 0 or from 1. A backup that is still
+    /// growing needs --until too
     #[arg(long, value_name = "I/N", value_parser = part)]
     part: Option<(u16, u16)>,
     /// Write a file in this directory [default: write to standard output]
@@ -89,6 +97,9 @@ fn write_keys(args: ExportArgs) -> Result<()> {
     let stdout = output::take_stdout()?;
     let refusal = || format!("nothing was exported from {}", args.from.display());
     let reader = open(&args, choice.part).with_context(refusal)?;
+    if count > 1 && args.until.is_none() {
+        refuse_if_growing(&reader).with_context(refusal)?;
+    }
     let mut moment = moment::choose(&reader, args.until).with_context(refusal)?;
     if let Some(warning) = reader.manifest.warning() {
         eprintln!("{warning}");
@@ -119,6 +130,20 @@ fn write_keys(args: ExportArgs) -> Result<()> {
             cursor.to_text()
         );
     }
+    Ok(())
+}
+
+/// Each part would take the latest moment at its own start, and together they could have half of a transaction.
+fn refuse_if_growing(reader: &Reader) -> Result<()> {
+    let [_, latest] = reader.checkpoints;
+    let age = jiff::Timestamp::now().as_millisecond().saturating_sub(latest.time);
+    // mutant: parts_share_a_moment
+    ensure!(
+        !reader.manifest.is_growing || age > ABANDONED_AFTER_MILLIS,
+        "it is still growing, or was not stopped cleanly, so give every part the same --until; \
+         its latest moment is now --until {}",
+        moment::cursor_after(reader, Position::end_of(latest.at)).to_text()
+    );
     Ok(())
 }
 

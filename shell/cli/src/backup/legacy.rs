@@ -115,6 +115,7 @@ pub fn upgrade_manifest(text: &[u8]) -> Result<Manifest> {
         splits,
         settings,
         layout,
+        is_growing: false,
     })
 }
 

@@ -59,7 +59,9 @@ fn decode_manifest_file<T: Serialize + DeserializeOwned>(
 /// The contents of a manifest's file.
 pub fn encode(manifest: &Manifest) -> Vec<u8> {
     let Manifest { splits, settings, layout, .. } = manifest;
-    let (splits, settings, layout) = (splits.clone(), settings.clone(), Some(layout.clone()));
+    let mut layout = layout.clone();
+    layout.bases.set_mark(manifest.is_growing);
+    let (splits, settings, layout) = (splits.clone(), settings.clone(), Some(layout));
     ManifestFile { version: VERSION, checksum: 0, backup: manifest, splits, settings, layout }
         .encode()
 }
@@ -73,8 +75,10 @@ pub fn decode(text: &[u8]) -> Result<Manifest> {
     );
     let ManifestFile { backup, splits, settings, layout, .. } =
         decode_manifest_file::<Manifest>(version, text)?;
-    let layout = layout.unwrap_or_else(|| Layout::of_old(&backup.changes));
-    Ok(Manifest { splits, settings, layout, ..backup })
+    let mut layout = layout.unwrap_or_else(|| Layout::of_old(&backup.changes));
+    let is_growing = layout.bases.is_marked();
+    layout.bases.set_mark(false);
+    Ok(Manifest { splits, settings, layout, is_growing, ..backup })
 }
 
 /// The version of the format that a manifest names.

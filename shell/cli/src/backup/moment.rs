@@ -34,6 +34,8 @@ const MISDATED_MILLIS: UnixMillis = 600_000;
 const SEARCHED_PARTS: usize = 200_000;
 /// One job checks so many files.
 const FILES_PER_JOB: usize = 16;
+/// The names of so many are listed at a time.
+const FILES_AT_ONCE: usize = 1 << 18;
 /// However little memory is allowed, each job sorts changes in so much.
 const LEAST_MEMORY: u64 = 256 << 10;
 
@@ -192,26 +194,26 @@ fn horizon(reader: &Reader) -> UnixMillis {
 /// Checks every byte of the pages and the bases.
 fn check_files(reader: &Reader, crew: &Crew) -> Result<()> {
     let (manifest, shelf) = (&reader.manifest, reader.shelf());
-    let verify = |names: Vec<String>| {
+    // A forged count may stand for billions of names.
+    let verify = |names: &mut dyn Iterator<Item = String>| loop {
+        let names: Vec<_> = names.take(FILES_AT_ONCE).collect();
         let batches: Vec<_> = names.chunks(FILES_PER_JOB).collect();
         let job = |it: usize| Verify { files: batches[it].into(), ..Verify::default() };
         crew.stage.run(batches.len(), "jobs", |it| {
             finish_now(crew.run(it, Job::Verify(shelf.id, job(it))))
-        })
+        })?;
+        if names.len() < FILES_AT_ONCE {
+            return anyhow::Ok(());
+        }
     };
     let pages =
         manifest.shards.iter().enumerate().filter_map(|(shard, it)| Some((shard, it.as_ref()?)));
     let pages = pages.filter(|(shard, _)| reader.needs(*shard));
-    verify(pages.flat_map(|(shard, files)| files.pages.names(&shard_series(shard))).collect())?;
+    verify(&mut pages.flat_map(|(shard, files)| files.pages.each_name(shard_series(shard), 0)))?;
     for names in manifest.layout.bases.names(BASES).chunks(FILES_PER_JOB) {
         let bases = crew.stage.run(names.len(), "bases", |it| shelf.read::<Base>(&names[it]))?;
-        verify(
-            bases
-                .iter()
-                .flat_map(|(base, _)| base.written_for(|it| reader.needs(it)))
-                .flat_map(|it| it.names())
-                .collect(),
-        )?;
+        let layers = bases.iter().flat_map(|(base, _)| base.written_for(|it| reader.needs(it)));
+        verify(&mut layers.flat_map(|it| it.names()))?;
     }
     Ok(())
 }

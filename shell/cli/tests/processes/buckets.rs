@@ -1,8 +1,18 @@
 //! Backups, restores and standbys whose data goes straight between the nodes and a bucket.
 
+mod forgeries;
 mod server;
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    process::Command,
+    sync::{Arc, Mutex},
+    thread,
+};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
 
 use self::server::Bucket;
 use crate::{
@@ -14,7 +24,10 @@ const URL: &str = "s3://backups/shop/week-1";
 
 /// Each node uses the bucket that it is given, under the name `nodeN`.
 fn cluster_allowing(allowed: &str, buckets: &[&Bucket]) -> Cluster {
-    let mut cluster = Cluster::start(buckets.len());
+    allow(Cluster::start(buckets.len()), allowed, buckets)
+}
+
+fn allow(mut cluster: Cluster, allowed: &str, buckets: &[&Bucket]) -> Cluster {
     let nodes = Vec::from_iter(0..buckets.len());
     cluster.kill(&nodes);
     for (node, bucket) in buckets.iter().enumerate() {
@@ -161,4 +174,93 @@ fn nodes_encrypt_what_they_write_and_decrypt_what_they_restore() {
     for method in ["PUT", "GET"] {
         assert_eq!(Vec::from_iter(bucket.users_of(method, is_data)), ["node0"]);
     }
+}
+
+#[test]
+fn no_checkpoint_waits_long_for_a_node_whose_bucket_falls_silent() {
+    let bucket = Bucket::start();
+    let source = cluster_allowing("s3://backups", &[&bucket]);
+    let follow = command(&bucket, &source, &format!("backup --to {URL} --follow --interval 200ms"));
+    let mut backup = Process::start(follow, &source.path("backup.log"));
+    let mut session = Session::open(source.host(0));
+    let mut await_pack_of = |user: &str| {
+        eventually("a pack", || {
+            session.ask("INCR coins");
+            bucket.users_of("PUT", |it| it.starts_with("pack-")).contains(user).then_some(())
+        })
+    };
+    await_pack_of("node0");
+    // The S3 library gives up too in the end, but with other words.
+    bucket.hold_next("PUT", "pack-");
+    await_pack_of("command");
+    let log = fs::read_to_string(source.path("backup.log")).unwrap();
+    assert!(log.contains("its bucket does not answer"), "{log}");
+    bucket.release();
+    backup.stop();
+}
+
+#[test]
+fn a_backups_key_goes_to_no_node_that_does_not_use_the_bucket() {
+    let bucket = Bucket::start();
+    let mut source = cluster_allowing("s3://backups", &[&bucket]);
+    // The command reaches the node only through this, which notes all that it sends.
+    let (proxy, sent) = (source.spare_address(0), Arc::<Mutex<Vec<u8>>>::default());
+    record(TcpListener::bind(&proxy).unwrap(), source.host(0).into(), sent.clone());
+    source.kill(&[0]);
+    source.add_flags(0, &format!("--advertise {proxy}"));
+    source.restart(0);
+    source.await_status("its new address", |status| status["nodes"][0]["addr"] == *proxy);
+    source.await_calm();
+    let has_been_sent_key = || {
+        let sent =
+            String::from_utf8_lossy(&std::mem::take(&mut *sent.lock().unwrap())).into_owned();
+        let mut orders = sent.lines().filter_map(|it| BASE64_STANDARD.decode(it).ok());
+        orders.any(|it| String::from_utf8_lossy(&it).contains("AGE-SECRET-KEY-"))
+    };
+
+    fs::write(source.path("key"), "correct horse battery staple").unwrap();
+    let options = format!("--key-file {} --follow --interval 1h", source.path("key").display());
+    let follow = command(&bucket, &source, &format!("backup --to {URL} {options}"));
+    let mut backup = Process::start(follow, &source.path("backup.log"));
+    let restore =
+        format!("restore --from {URL} --check --key-file {}", source.path("key").display());
+    eventually("its first checkpoint", || {
+        command(&bucket, &source, &restore).output().unwrap().status.success().then_some(())
+    });
+    assert!(has_been_sent_key());
+
+    // The command has no reason yet to distrust the node when that comes back without its flag.
+    source.kill(&[0]);
+    source.remove_flags(0, "--allow-backups s3://other,s3://backups");
+    source.restart(0);
+    source.await_calm();
+    Session::open(source.host(0)).ask("INCR coins");
+    backup.stop();
+    let log = fs::read_to_string(source.path("backup.log")).unwrap();
+    assert!(log.contains("--allow-backups lacks"), "{log}");
+    let key = format!("--key-file {}", source.path("key").display());
+    run(command(&bucket, &source, &format!("backup --to {URL}-2 {key}")));
+    assert!(!has_been_sent_key());
+}
+
+/// Passes connections on to `host`.
+fn record(listener: TcpListener, host: String, sent: Arc<Mutex<Vec<u8>>>) {
+    let serve = move |mut caller: TcpStream| -> io::Result<()> {
+        let (mut callee, sent) = (TcpStream::connect(&host)?, sent.clone());
+        let (mut answers, mut asker) = (callee.try_clone()?, caller.try_clone()?);
+        thread::spawn(move || (io::copy(&mut answers, &mut asker), asker.shutdown(Shutdown::Both)));
+        thread::spawn(move || {
+            let (mut buffer, mut own) = ([0; 65536], Vec::<u8>::new());
+            while let Ok(count @ 1..) = caller.read(&mut buffer) {
+                // Whole lines, so that connections do not spoil each other's.
+                own.extend(&buffer[..count]);
+                let end = own.iter().rposition(|&it| it == b'\n').map_or(0, |it| it + 1);
+                sent.lock().unwrap().extend(own.drain(..end));
+                _ = callee.write_all(&buffer[..count]);
+            }
+            callee.shutdown(Shutdown::Both)
+        });
+        Ok(())
+    };
+    thread::spawn(move || listener.incoming().flatten().for_each(|it| _ = serve(it)));
 }

@@ -143,6 +143,29 @@ fn an_export_of_any_moment_and_the_feed_after_it_give_the_latest_data_in_any_par
 }
 
 #[test]
+fn the_parts_of_a_growing_backup_need_a_moment() {
+    let cluster = Cluster::start(1);
+    let mut session = Session::open(cluster.host(0));
+    session.expect("MSET a 1 b 2 c 3 d 4", "OK");
+    let (backup, log) = (cluster.path("backup"), cluster.path("backup.log"));
+    let in_parts = |options: &str| {
+        let part = |it| export(&backup, &format!("{options} --part {it}/2")).0;
+        (0..2).flat_map(part).collect::<Keys>()
+    };
+    for name in ["begun", "resumed"] {
+        let follow = on(&cluster, format!("backup --follow --to {}", backup.display()));
+        let mut follower = start_following(follow, &log);
+        let refusal = fails(tallyport(&format!("export --from {} --part 0/2", backup.display())));
+        let (_, until) = refusal.split_once("is now ").expect(&refusal);
+        let whole = export(&backup, "--part 0/1").0;
+        session.expect(&format!("SET {name} 1"), "OK");
+        follower.stop();
+        assert_eq!(in_parts(until.trim()), whole);
+        assert_eq!(in_parts("").len(), whole.len() + 1);
+    }
+}
+
+#[test]
 fn backups_of_earlier_releases_are_exported() {
     let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
     for name in ["stored/backup-779f5c6", "stored/backup-68ee86e"] {

@@ -73,6 +73,7 @@ impl Output {
         let mut destination = self.lock();
         let Some((draft, path)) = &destination.paths else { return Ok(None) };
         let renamed = destination.file.sync_all().and_then(|()| fs::rename(draft, path));
+        let renamed = renamed.and_then(|()| File::open(path.with_file_name("."))?.sync_all());
         renamed.with_context(|| format!("cannot write {}", path.display()))?;
         Ok(destination.paths.take().map(|(_, path)| path))
     }

@@ -37,9 +37,9 @@ const LONG_JOBS_PATIENCE: u32 = 6;
 const MESSAGE_DIVISOR: usize = 4;
 /// So many characters of a complaint are passed on.
 const COMPLAINT_LENGTH: usize = 1000;
-/// The process gives free pages back at once, so that it takes no more than it has allocated.
+/// With one arena, any thread of the process reuses the pages that another has freed.
 const ALLOCATOR_OPTIONS: (&str, &str) =
-    ("_RJEM_MALLOC_CONF", "narenas:1,dirty_decay_ms:0,background_thread:false,thp:never");
+    ("_RJEM_MALLOC_CONF", "narenas:1,oversize_threshold:0,thp:never");
 
 /// The process is killed when this is dropped.
 pub struct Child {

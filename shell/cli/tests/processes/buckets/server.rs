@@ -95,6 +95,11 @@ impl Bucket {
         self.state().trap = None;
     }
 
+    /// Stores an object under its whole path, as anybody who can write to the bucket may.
+    pub fn put(&self, path: &str, contents: Vec<u8>) {
+        self.state().objects.insert(path.into(), contents);
+    }
+
     pub fn flip_a_bit_in(&self, file: &str) {
         *self
             .state()
