@@ -82,6 +82,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [pinned-snapshots](decisions/pinned-snapshots.md) | Holding one moment for hours, for audits. |
 | [continuous-backup](decisions/continuous-backup.md) | A backup that outlasts changes of leader, and restoring to a moment. |
 | [sorted-layers](decisions/sorted-layers.md) | Restoring each shard by itself, in one pass, and jobs that nodes run against a bucket. |
+| [job-processes](decisions/job-processes.md) | Running those jobs in child processes, so that no bucket can end a node or pass its memory. |
 | [standby](decisions/standby.md) | A second cluster that follows a backup, and can be promoted without it. |
 | [cold-copies](decisions/cold-copies.md) | Reading ahead for a backup, and more jobs for a restore. |
 | [read-ahead](decisions/read-ahead.md) | What the kernel's read-ahead wastes, a cure that was not kept, and what history, a backup and TLS cost a trade. |

@@ -1,6 +1,6 @@
 # Restoring each shard by itself
 
-**Conclusion.** A backup keeps each shard's changes apart, and folds them into sorted *layers* as it goes. A restore merges a shard's pages with its layers as they pass, in one pass and in bounded memory. All of that is jobs, which a node can run against a bucket by itself.
+**Conclusion.** A backup keeps each shard's changes apart, and folds them into sorted *layers* as it goes. A restore merges a shard's pages with its layers as they pass, in one pass and in bounded memory. All of that is jobs, which a node can run against a bucket by itself, [in a child process](job-processes.md).
 On four busy cores, 3.6 million trades took 120 seconds to restore and now take 7. **What is left is the nodes' cost of writing each row three times,** and above all the one engine thread of a small node.
 
 ## The problem

@@ -2,12 +2,15 @@
 
 | bug | |
 |---|---|
+| [age-cannot-read-packs](age-cannot-read-packs.md) | A pack is several age files, and the manual now says how to open one. |
 | [archive-memory](archive-memory.md) | `ARCHIVE` now checks rights first, and stops decoding an order that has too many parts. |
+| [audit-recipe](audit-recipe.md) | The manual's audit hid an inventory that has a name which is not text, and now reads both forms of a hash. |
 | [backup-after-long-pause](backup-after-long-pause.md) | A paused leader charged the whole pause to the lease, and one count now takes at most three seconds off it. |
 | [backup-among-expiries](backup-among-expiries.md) | The sweep of expired keys deleted large hashes while pins were being made, and now waits a moment for them. |
 | [backup-among-readers](backup-among-readers.md) | A request that met an overdue large hash deleted it while pins were being made, and now waits a moment for them. |
 | [backup-beside-stuck-one](backup-beside-stuck-one.md) | The jobs of a backup that waited for a lost shard held all of a node's room for pages, so a shard now turns such a request away at once. |
 | [backup-directory](backup-directory.md) | The name of a backup's directory was never synced, and the draft of a failed first manifest made it count as not empty. |
+| [backup-key-sent-to-any-node](backup-key-sent-to-any-node.md) | The probe of a node had the backup's key, which now follows only a probe that has passed on the same connection. |
 | [backup-large-record](backup-large-record.md) | The buffer for a record of 17 MiB doubled past a small node's budget for clients, and is now made at the right size. |
 | [backup-loses-new-shard](backup-loses-new-shard.md) | Nobody renewed a new shard's lease until the next checkpoint, and the thread that renews leases now learns of splits. |
 | [backup-many-jobs](backup-many-jobs.md) | Each job of a backup could fetch a whole transaction at once, so a node now counts the pages that it fetches, and a leader loads none until it can send it. |
@@ -16,18 +19,24 @@
 | [backup-older-disks](backup-older-disks.md) | A backup went on after every node went back to older disks, so each checkpoint now waits until every shard has confirmed the seals that came with its data. |
 | [backup-run-twice](backup-run-twice.md) | The slower of two runs wrote its unfinished manifest over the finished one, which compare-and-swap now prevents in directories too. |
 | [backup-slow-link](backup-slow-link.md) | A backup failed every time if a page could not cross a link between nodes within a deadline, so it now asks for pieces once its requests fail. |
+| [busy-key-passes-buffer](busy-key-passes-buffer.md) | The sorter counted only encoded changes, and now leaves room to decode its busiest key. |
 | [commands-stay-on-cut-off-node](commands-stay-on-cut-off-node.md) | Commands took a cut-off node's view for the cluster's, and they now ask the other members before they believe that a majority is lost. |
 | [finalized-standby-forgets-move](finalized-standby-forgets-move.md) | A follower noted its backup only as it started, and it now does so again once the upgrade is finalized. |
 | [follower-rerun-refused](follower-rerun-refused.md) | A second run took a shard that had finished by itself for the work of a rival, and it now goes on unless another run follows. |
+| [forged-backup-ends-nodes](forged-backup-ends-nodes.md) | A forged segment, or a panic in the S3 library, ended the nodes that used a bucket, and jobs now run in child processes. |
 | [forged-restore](forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [growth-loses-snapshot](growth-loses-snapshot.md) | A leader whose own replica was moved for balance left at once, without the wait for snapshots that a transfer for balance makes. |
 | [killed-follower-disowns-default](killed-follower-disowns-default.md) | A follower that died among its edits of users no longer took `default` for the backup's, so it now notes both the old rules and the new. |
+| [large-job-bursts-any-node](large-job-bursts-any-node.md) | A node decoded a job without a bound, and now reads only its URL and runs it under a hard limit. |
 | [late-lease](late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [lease-never-lapses](lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
 | [lost-hosts](lost-hosts.md) | A continuous backup or a feed stopped for good when the few nodes that it knew were gone, and the backup then answered SIGTERM with status 0. |
 | [new-authority-stalls-backup](new-authority-stalls-backup.md) | A continuous backup read its authority once, and now takes up a new one. |
+| [one-node-stalls-checkpoints](one-node-stalls-checkpoints.md) | A node with a silent bucket held each checkpoint for a minute, and now gives up in seconds and is probed on the side. |
 | [partial-backup-late-commit](partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
+| [parts-of-growing-backup](parts-of-growing-backup.md) | The parts of an export each took their own moment of a growing backup, and are now refused without `--until`. |
+| [piped-key](piped-key.md) | A key file was read twice when a backup resumed, and is now read once. |
 | [promote-abandons-user-edits](promote-abandons-user-edits.md) | `promote` watched only the shards for progress, and it now watches the users too. |
 | [promote-waits-for-rivals](promote-waits-for-rivals.md) | `promote` waited for two counts from one follower, which followers that take turns never give. |
 | [promote-waits-for-lower-epoch](promote-waits-for-lower-epoch.md) | `promote` heeded only counts above the highest that it had seen, and a recovery can take the epoch back. |
