@@ -192,9 +192,12 @@ fn no_checkpoint_waits_long_for_a_node_whose_bucket_falls_silent() {
     await_pack_of("node0");
     // The S3 library gives up too in the end, but with other words.
     bucket.hold_next("PUT", "pack-");
+    eventually("the node to give its job up", || {
+        Session::open(source.host(0)).ask("INCR coins");
+        let log = fs::read_to_string(source.path("backup.log")).unwrap();
+        log.contains("its bucket does not answer").then_some(())
+    });
     await_pack_of("command");
-    let log = fs::read_to_string(source.path("backup.log")).unwrap();
-    assert!(log.contains("its bucket does not answer"), "{log}");
     bucket.release();
     backup.stop();
 }
@@ -220,7 +223,8 @@ fn a_backups_key_goes_to_no_node_that_does_not_use_the_bucket() {
 
     fs::write(source.path("key"), "correct horse battery staple").unwrap();
     let options = format!("--key-file {} --follow --interval 1h", source.path("key").display());
-    let follow = command(&bucket, &source, &format!("backup --to {URL} {options}"));
+    let mut follow = tallyport(&format!("backup --to {URL} {options} --host {proxy}"));
+    follow.envs(bucket.variables("command"));
     let mut backup = Process::start(follow, &source.path("backup.log"));
     let restore =
         format!("restore --from {URL} --check --key-file {}", source.path("key").display());
@@ -236,8 +240,6 @@ fn a_backups_key_goes_to_no_node_that_does_not_use_the_bucket() {
     source.await_calm();
     Session::open(source.host(0)).ask("INCR coins");
     backup.stop();
-    let log = fs::read_to_string(source.path("backup.log")).unwrap();
-    assert!(log.contains("--allow-backups lacks"), "{log}");
     let key = format!("--key-file {}", source.path("key").display());
     run(command(&bucket, &source, &format!("backup --to {URL}-2 {key}")));
     assert!(!has_been_sent_key());

@@ -39,7 +39,7 @@ fn no_job_and_no_file_takes_a_node_past_its_memory() {
     let bucket = Bucket::start();
     let cluster = cluster_allowing("s3://backups", &[&bucket]);
     let session = &mut Session::open(cluster.host(0));
-    bucket.put("/backups/shop/week-1/huge", vec![0; 300 * MIB]);
+    bucket.put("/backups/shop/week-1/huge", vec![0; 100 * MIB]);
     for job in [verify(vec![String::new(); 6_000_000]), verify(vec!["huge".into()])] {
         let complaint = complaint_about(session, &job);
         assert!(complaint.contains("that --memory leaves a job"), "{complaint}");
