@@ -72,6 +72,10 @@ class Client:
         self._nodes: list[redis.Redis] = []
         self._numbers: dict[str, int] = {}
         self._adding = threading.Lock()
+        # A signal's handler may close the client, on a thread that holds this.
+        self._closing = threading.RLock()
+        self._calls: set[object] = set()
+        self._is_close_due = False
         self._selector = NodeSelector()
         for host in hosts:
             self._number_of(host)
@@ -134,6 +138,17 @@ class Client:
         return decode(self._send_until_final(command, **{NEVER_DECODE: True}))
 
     def _send_until_final(self, command: Sequence[Value], **options):
+        call = object()
+        try:
+            with self._closing:
+                self._calls.add(call)
+            return self._send_and_resend(command, **options)
+        finally:
+            self._calls.discard(call)
+            if self._is_close_due:
+                self.close()
+
+    def _send_and_resend(self, command: Sequence[Value], **options):
         deadline, backoff = time.monotonic() + self._patience, pauses()
         node, first_failed_at = self._first_node(command), None
         may_have_run, has_token, refused_logins = False, False, 0
@@ -201,8 +216,13 @@ class Client:
         return False
 
     def close(self) -> None:
-        for node in self._nodes:
-            node.close()
+        """Closes the connections. If calls are under way, they go on, and the last of them does it."""
+        with self._closing:
+            self._is_close_due = True
+            if not self._calls:
+                self._is_close_due = False
+                for node in self._nodes:
+                    node.close()
 
     def __enter__(self) -> Client:
         return self

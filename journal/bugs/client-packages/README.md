@@ -18,6 +18,7 @@
 | [pooled-snapshot](pooled-snapshot.md) | The Python client let one thread pin a connection that another thread then read stale values from. |
 | [proto-field](proto-field.md) | `HGETALL` through the TypeScript client left out a field named `__proto__`, so an inventory could hold an item that its listing did not show. |
 | [python-cannot-read-commit](python-cannot-read-commit.md) | With `decode_responses`, `run`, `outcome` and `peek` raised `UnicodeDecodeError` for such a transaction. |
+| [python-close-hides-commit](python-close-hides-commit.md) | `close` now leaves the connections to the last call that is under way. |
 | [python-refuses-committed](python-refuses-committed.md) | An error among a commit's values was raised if it read like `NOAUTH`, `WRONGPASS` or `LOADING`. |
 | [python-takes-interrupted-reply](python-takes-interrupted-reply.md) | A connection is now dropped if any exception but redis-py's own ends an exchange after its send. |
 | [queued-without-watch](queued-without-watch.md) | The Python client sent commands that had been queued after a lost watch if a later `WATCH` came before the block's end, and it now refuses that block. |

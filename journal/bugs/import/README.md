@@ -9,6 +9,7 @@
 | [import-fails-on-resync](import-fails-on-resync.md) | An import took a replica that returned with a full copy for a new one, and it now knows each by its run. |
 | [import-hidden-failovers](import-hidden-failovers.md) | An import compared only the addresses that a master listed, and it now accounts for every link of every replica. |
 | [import-into-last-release](import-into-last-release.md) | A node of 0.2.0 cannot tell of a recovery, and the import now says so and exits with 3. |
+| [import-keeps-lapsed-keys](import-keeps-lapsed-keys.md) | `import --replace --delete` now looks for extra keys again after its first round, which costs one more scan of the cluster. |
 | [import-lagging-replica](import-lagging-replica.md) | The import trusted a replica whose link was called `up`, and it now refuses a replica. |
 | [import-master-restarts](import-master-restarts.md) | When a replica's master restarted empty within one round, `--delete` emptied the cluster too, and a replica is now refused. |
 | [import-middle-replica-leaves](import-middle-replica-leaves.md) | `import` exited with 0 after the middle of a chain of replicas was promoted, and it now counts a silent replica's links as ended. |

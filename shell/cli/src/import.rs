@@ -144,6 +144,10 @@ fn run_rounds(
     let (verified, mut changes) = round(Keys::All, tracker, passes)?;
     let seconds = began.elapsed().as_secs_f64();
     passes.say(&format!("copied and verified {} in {seconds:.1} s", count_of(verified)));
+    // A paused Redis hides a key that has lapsed from its scans, and announces nothing.
+    if args.replace && args.delete {
+        passes.find_extra_keys(true)?;
+    }
     if args.follow {
         passes.say("following; to switch, stop Redis's writers, and then press Ctrl-C");
     }

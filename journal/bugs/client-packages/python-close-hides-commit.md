@@ -1,0 +1,11 @@
+# Closing a shared Python client hid commits
+
+`close` now leaves the connections to the last call that is under way.
+
+**Who found it.** An independent model's test of the client packages.
+
+**How it showed.** Calls on other threads raised `ValueError` or `AttributeError`, although they had committed.
+
+**The cause.** It closed the sockets that those calls were reading. To wait for them instead would deadlock a signal's handler that closes the client in the middle of a call.
+
+**The test.** `tools/defects/python_close_hides_commit.py`.
