@@ -40,7 +40,7 @@ def check():
         time.sleep(max(0, end - time.monotonic()))
         if redis("EXISTS", *BANS):
             raise SetUpFailed("Redis still has bans")
-        left = [ban for ban, life in zip(BANS, client.pipeline([("TTL", ban) for ban in BANS])) if life == -1]
+        left = [ban for ban, life in zip(BANS, client.pipeline([("TTL", ban) for ban in BANS]), strict=True) if life == -1]
         require(status or not left, f"import exited with 0 and said {said!r}, but {len(left)} bans that Redis has ended last for ever")
 
 
