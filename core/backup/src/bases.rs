@@ -18,6 +18,7 @@ use crate::{
         bases::{SEGMENTS, SHARD_BYTES},
         replay::AT_ONCE,
     },
+    order::{Ancestry, Pieces},
     replay::Source,
 };
 
@@ -34,7 +35,16 @@ pub struct Base {
     pub written: Vec<Layer>,
 }
 
+/// Among the layers that were made for a base, this says that its changes were folded [in the order of their
+/// commits](crate::order). Every release of format 5 can read such a base, since the mark names no file.
+const ORDERED: Layer = Layer::EMPTY;
+
 impl Base {
+    /// If not, they were folded as they are stored, which is right only for a shard that has not split.
+    fn is_ordered(&self) -> bool {
+        self.written.contains(&ORDERED)
+    }
+
     /// The layers that were made for it, but for those of the shards that are not needed.
     pub fn written_for(&self, is_needed: impl Fn(usize) -> bool) -> Vec<Layer> {
         let others = self.shards.iter().enumerate().filter(|(shard, _)| !is_needed(*shard));
@@ -51,26 +61,41 @@ impl Manifest {
     /// Whether enough changes have gathered since the last base.
     pub fn needs_base(&self) -> bool {
         let (segments, bytes) = self.layout.based;
-        self.changes.count() >= segments + SEGMENTS
+        self.changes.count() >= segments + SEGMENTS.get() as u64
             || self.changes.bytes >= bytes + (SHARD_BYTES.get() * self.shards.len()) as u64
     }
 }
 
-/// Makes the layers of the next base. Also returns how many bytes of changes they stand for.
-pub(crate) async fn make(host: &impl Host, manifest: &Manifest) -> Result<(Base, u64)> {
-    let catalog = Catalog::new(manifest);
+/// The last base, or an empty one. If the last may have changes out of order, the manifest's bases begin again.
+pub(crate) fn to_build_on(host: &impl Host, manifest: &mut Manifest) -> Result<Base> {
     let shelf = Shelf { files: host.files(), id: manifest.id };
     let names = manifest.layout.bases.names_from(BASES, manifest.layout.bases.count().max(1) - 1);
-    let last = names.first().map(|name| shelf.read::<Base>(name)).transpose()?;
-    let Base { segments: first, mut last, mut shards, .. } = last.unwrap_or_default().0;
-    shards.resize(manifest.shards.len(), Stack::default());
+    let Some(name) = names.first() else { return Ok(Base::default()) };
+    let (base, _) = shelf.read::<Base>(name)?;
+    // mutant: no_base_on_unordered_base
+    if base.is_ordered() || !manifest.spans_split() {
+        return Ok(base);
+    }
+    manifest.layout.bases.truncate(0);
+    manifest.layout.based = (0, 0);
+    Ok(Base::default())
+}
 
-    let segments = manifest.changes.count().min(first + SEGMENTS);
-    let (mut pieces, mut bytes) = (vec![Vec::new(); shards.len()], 0);
+/// Makes the layers of the base that follows this one and covers so many `segments`. Also returns how many
+/// bytes of changes they stand for.
+pub(crate) async fn make(
+    host: &impl Host,
+    manifest: &Manifest,
+    Base { segments: first, mut last, mut shards, .. }: Base,
+    segments: u64,
+) -> Result<(Base, u64)> {
+    let (catalog, mut ancestry) = (Catalog::new(manifest), Ancestry::of(manifest));
+    shards.resize(manifest.shards.len(), Stack::default());
+    let (mut pieces, mut bytes) = (vec![Pieces::default(); shards.len()], 0);
     for piece in catalog.pieces(host, first..segments).await? {
         last = piece.summary.span.map_or(last, |(_, end)| end.max(last));
         bytes += piece.extent.size();
-        pieces[manifest.copied_as(piece.shard.into())].push(piece.extent);
+        pieces[manifest.copied_as(piece.shard.into())].push(&piece, &mut ancestry);
     }
     let fold = async |shard: usize| {
         let stack = Stack { keys: shards[shard].keys.clone(), ..Stack::default() };
@@ -86,7 +111,8 @@ pub(crate) async fn make(host: &impl Host, manifest: &Manifest) -> Result<(Base,
         }
     };
     let (shards, written): (_, Vec<_>) = host.each(shards.len(), fold).await?.into_iter().unzip();
-    Ok((Base { segments, last, shards, written: written.concat() }, bytes))
+    let written = written.into_iter().flatten().chain([ORDERED]).collect();
+    Ok((Base { segments, last, shards, written }, bytes))
 }
 
 /// The source of each shard that is not left out, as of this position in the feed. No segment from `end` on
@@ -99,7 +125,10 @@ pub async fn sources(
 ) -> Result<Vec<Source>> {
     let manifest = catalog.manifest;
     let shelf = Shelf { files: host.files(), id: manifest.id };
-    let (mut stacks, mut based) = (vec![Stack::default(); manifest.shards.len()], 0);
+    let (count, mut ancestry) = (manifest.shards.len(), Ancestry::of(manifest));
+    // Each shard's layers and how many segments they cover, and the outcomes of the bases that it has passed over.
+    let (mut stacks, mut based) = (vec![Stack::default(); count], vec![0; count]);
+    let mut passed_over = stacks.clone();
     'bases: for names in manifest.layout.bases.names(BASES).chunks(AT_ONCE) {
         for (base, _) in host.each(names.len(), async |it| shelf.read::<Base>(&names[it])).await? {
             // mutant: base_before_moment
@@ -107,19 +136,28 @@ pub async fn sources(
                 break 'bases;
             }
             coverage::reached("backup: a restore begins at a base");
-            based = base.segments;
-            for (stack, later) in stacks.iter_mut().zip(base.shards) {
-                stack.keys = later.keys;
-                stack.early_outcomes.extend(later.early_outcomes);
-                stack.outcomes.extend(later.outcomes);
+            let is_ordered = base.is_ordered();
+            for (shard, later) in (0..count).zip(base.shards) {
+                passed_over[shard].extend(later);
+                // mutant: split_shard_needs_ordered_base
+                if is_ordered || !ancestry.shares_keys(shard as u16) {
+                    stacks[shard].extend(std::mem::take(&mut passed_over[shard]));
+                    based[shard] = base.segments;
+                }
             }
         }
     }
-    let mut pieces = vec![Vec::new(); stacks.len()];
-    for first in (based..end).step_by(AT_ONCE) {
-        for piece in catalog.pieces(host, first..end.min(first + AT_ONCE as u64)).await? {
-            if piece.summary.span.is_some_and(|(first, _)| first <= last) {
-                pieces[manifest.copied_as(piece.shard.into())].push(piece.extent);
+    let mut pieces = vec![Pieces::default(); count];
+    for first in (based.iter().copied().min().unwrap_or(0)..end).step_by(AT_ONCE) {
+        let read = async |it: usize| catalog.segment(host, first + it as u64);
+        let segments = host.each(AT_ONCE.min((end - first) as usize), read).await?;
+        for (number, segment) in (first..).zip(segments) {
+            for piece in segment.iter().filter(|it| it.summary.span.is_some_and(|it| it.0 <= last))
+            {
+                let shard = manifest.copied_as(piece.shard.into());
+                if number >= based[shard] {
+                    pieces[shard].push(piece, &mut ancestry);
+                }
             }
         }
     }

@@ -3,12 +3,15 @@
 use std::{collections::BTreeMap, ops::Range, sync::Mutex};
 
 use anyhow::Result;
+use tallyport_model::coverage;
 
 use crate::{
     Host,
     changes::Piece,
     files::Shelf,
     format::{CHANGES, Manifest},
+    limits::replay::AT_ONCE,
+    order::Ancestry,
 };
 
 /// Reads the segments that a manifest names.
@@ -46,5 +49,48 @@ impl<'a> Catalog<'a> {
     pub async fn pieces(&self, host: &impl Host, numbers: Range<u64>) -> Result<Vec<Piece>> {
         let read = async |it: usize| self.segment(host, numbers.start + it as u64);
         Ok(host.each(numbers.clone().count(), read).await?.into_iter().flatten().collect())
+    }
+
+    /// Divides these segments, which end with a checkpoint, into runs of about `length`. Returns where each ends.
+    ///
+    /// One run's changes are applied before the next's. So no run ends while a shard that has shared keys with
+    /// another still has changes that come before one in that run.
+    pub async fn stops(
+        &self,
+        host: &impl Host,
+        Range { start, end }: Range<u64>,
+        length: usize,
+    ) -> Result<Vec<u64>> {
+        if !self.manifest.spans_split() || end <= start + length as u64 {
+            return Ok((start..end).step_by(length).skip(1).chain([end]).collect());
+        }
+        // For each segment, its last position and the first of any such shard.
+        let (mut spans, mut ancestry) = (Vec::new(), Ancestry::of(self.manifest));
+        for first in (start..end).step_by(AT_ONCE) {
+            let read = async |it: usize| self.segment(host, first + it as u64);
+            for pieces in host.each(AT_ONCE.min((end - first) as usize), read).await? {
+                let last = pieces.iter().filter_map(|it| it.summary.span).map(|it| it.1).max();
+                let shared = pieces.iter().filter(|it| ancestry.shares_keys(it.shard));
+                spans.push((last, shared.filter_map(|it| it.summary.span).map(|it| it.0).min()));
+            }
+        }
+        let mut earliest = None;
+        for (_, first) in spans.iter_mut().rev() {
+            earliest = earliest.into_iter().chain(*first).min();
+            *first = earliest;
+        }
+        let (mut latest, mut stops) = (None, Vec::new());
+        for (number, (last, earliest)) in (start..).zip(spans) {
+            if number >= stops.last().unwrap_or(&start) + length as u64 {
+                // mutant: run_ends_after_children
+                match earliest.is_some() && earliest < latest {
+                    true => coverage::reached("backup: a run of segments waits for a child's"),
+                    false => stops.push(number),
+                }
+            }
+            latest = latest.max(last);
+        }
+        stops.push(end);
+        Ok(stops)
     }
 }

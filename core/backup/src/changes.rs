@@ -2,7 +2,8 @@
 //!
 //! A *piece* is some of one shard's changes, and a *pack* is a file of pieces. A *segment* lists pieces, and says
 //! enough of each to choose a moment. So whoever restores a shard reads nothing of any other.
-//! Each shard's changes are in commit order, within a segment and from one to the next.
+//! Each shard's changes are in commit order, within a segment and from one to the next. Those of
+//! different shards are in order only from one checkpoint to the next.
 
 use std::ops::Range;
 

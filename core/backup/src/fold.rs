@@ -6,10 +6,10 @@ use tallyport_model::{Timestamp, history::Position};
 
 use crate::{
     Site,
-    changes::Extent,
     files::Shelf,
     layers::{Folder, Layer, Stack},
     limits::bases::MEMORY,
+    order::Pieces,
 };
 
 /// The job that adds one shard's changes to its layers.
@@ -17,7 +17,7 @@ use crate::{
 pub struct Fold {
     pub(crate) copied_at: Vec<Timestamp>,
     pub(crate) stack: Stack,
-    pub(crate) pieces: Vec<Extent>,
+    pub(crate) pieces: Pieces,
 }
 
 impl Fold {

@@ -227,6 +227,11 @@ impl Manifest {
         self.splits = Some(slots).filter(|it| it.formed_with() < it.shard_count());
     }
 
+    /// Whether any shard has split since the backup began.
+    pub fn spans_split(&self) -> bool {
+        self.splits.as_ref().is_some_and(|it| usize::from(it.shard_count()) > self.shards.len())
+    }
+
     /// The shard whose pages this one's changes apply to.
     pub fn copied_as(&self, shard: usize) -> usize {
         let ancestor = |it: &SlotMap| it.ancestor(GroupId(shard as u16), self.shards.len() as u16);

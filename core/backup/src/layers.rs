@@ -12,12 +12,12 @@ use tallyport_model::{Timestamp, codec, coverage, history::Position};
 
 use crate::{
     Site,
-    changes::Extent,
     files::{Checked, Shelf},
     limits::layers::{FAN_IN, FILES_IN_MEMORY, MOST_FILE_BYTES},
     merge::{Merge, Rows},
     net::{Age, Row},
-    sorter::{Sorter, visit_parts},
+    order::Pieces,
+    sorter::{Part, Sorter},
 };
 
 /// Names the files of a layer.
@@ -40,7 +40,19 @@ pub struct Stack {
     pub(crate) outcomes: Vec<Layer>,
 }
 
+impl Stack {
+    /// Follows a base's layers with those of the next, which has all that are needed of the keys'.
+    pub(crate) fn extend(&mut self, later: Stack) {
+        self.keys = later.keys;
+        self.early_outcomes.extend(later.early_outcomes);
+        self.outcomes.extend(later.outcomes);
+    }
+}
+
 impl Layer {
+    /// It has no files, and so is unlike any that is written.
+    pub(crate) const EMPTY: Layer = Layer { id: 0, files: 0, bytes: 0, level: 0 };
+
     /// The names of its files.
     pub fn names(self) -> impl Iterator<Item = String> {
         (0..self.files).map(move |number| self.name(number))
@@ -152,27 +164,26 @@ impl<'a, S: Site> Folder<'a, S> {
     /// Takes the changes in these pieces up to `last`. `copied_at` has the timestamp of every page, in order.
     pub fn add(
         &mut self,
-        (backup, pieces): (Shelf, &[Extent]),
+        (backup, pieces): (Shelf, &Pieces),
         copied_at: &[Timestamp],
         last: Position,
     ) -> Result<()> {
         let mut outcomes = [self.writer(0), self.writer(0)];
-        for body in backup.read_pieces(pieces) {
-            let body = body?;
-            self.site.note_progress(body.len())?;
-            visit_parts(&body, |part| {
-                if part.position > last {
-                    return Ok(());
-                }
-                let age = Age::of(part.position.at, copied_at);
-                part.keys.iter().for_each(|&key| self.sorter.add(key, age));
-                if self.sorter.is_full(self.memory) {
-                    self.flush()?;
-                }
-                let Some(outcome) = part.outcome else { return Ok(()) };
-                outcomes[usize::from(age.is_after_pages)]
-                    .push(|body| body.extend_from_slice(outcome))
-            })?;
+        let (site, mut pieces) = (self.site, pieces.read(backup));
+        let mut take = |part: Part| {
+            if part.position > last {
+                return Ok(());
+            }
+            let age = Age::of(part.position.at, copied_at);
+            part.keys.iter().for_each(|&key| self.sorter.add(key, age));
+            if self.sorter.is_full(self.memory) {
+                self.flush()?;
+            }
+            let Some(outcome) = part.outcome else { return Ok(()) };
+            outcomes[usize::from(age.is_after_pages)].push(|body| body.extend_from_slice(outcome))
+        };
+        while let Some(size) = pieces.visit_next(&mut take)? {
+            site.note_progress(size)?;
         }
         let [early, late] = outcomes.map(Writer::finish);
         let (early, late) = (early?, late?);

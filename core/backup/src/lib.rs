@@ -11,6 +11,7 @@
 //! | [`format`](mod@format), [`catalog`], [`files`] | the manifest, its segments, and the checksums of every other file |
 //! | [`changes`] | the shards' changes, and the segments that list them |
 //! | [`take`], `copy` | leases and checkpoints, and the jobs that copy pages and changes |
+//! | `order` | each key's changes in the order of their commits, whichever shards made them |
 //! | `net`, `sorter`, `merge` | what many changes come to, in the order of a shard's rows |
 //! | [`layers`], [`bases`], `fold` | the files that hold such net changes, so that a restore replays little |
 //! | [`replay`], `roll_forward` | one shard's entries at one moment |
@@ -33,6 +34,7 @@ pub mod layers;
 mod limits;
 mod merge;
 mod net;
+mod order;
 mod patches;
 pub mod replay;
 mod roll_forward;

@@ -6,7 +6,7 @@ pub(crate) mod bases {
 
     /// A base is due once the changes since the last come to so much for each shard, or are in so many segments.
     pub const SHARD_BYTES: Threshold = Threshold::new(16 << 20, 1500);
-    pub const SEGMENTS: u64 = 600;
+    pub const SEGMENTS: Threshold = Threshold::new(600, 3);
     /// The memory in which one job sorts changes.
     pub const MEMORY: Threshold = Threshold::new(32 << 20, 2000);
 }
@@ -66,7 +66,7 @@ pub(crate) mod sorter {
 pub(crate) mod stage {
     use tallyport_model::Threshold;
 
-    /// One job stages a shard's changes in so many segments.
+    /// One job stages a shard's changes in about so many segments.
     pub const SEGMENTS_AT_ONCE: Threshold = Threshold::new(64, 3);
     /// It sends the net changes whenever they take so much memory.
     pub const MEMORY: Threshold = Threshold::new(4 << 20, 5000);

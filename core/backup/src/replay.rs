@@ -21,6 +21,7 @@ use crate::{
     format::{Series, shard_series},
     layers::{self, Folder, Layer, Stack},
     merge::{Merge, Rows},
+    order::Pieces,
     roll_forward::{PageStream, RollForward},
 };
 
@@ -35,7 +36,7 @@ pub struct Source {
     pub(crate) copied_at: Vec<Timestamp>,
     pub(crate) stack: Stack,
     /// The changes after those layers, of which only those up to `last` count.
-    pub(crate) pieces: Vec<Extent>,
+    pub(crate) pieces: Pieces,
     pub(crate) last: Position,
 }
 
@@ -73,7 +74,7 @@ impl Source {
         let layers = [keys, early_outcomes, early_outcomes, outcomes].into_iter().flatten();
         layers.map(|it| it.bytes).sum::<u64>()
             + self.pages.bytes
-            + self.pieces.iter().map(Extent::size).sum::<u64>()
+            + self.pieces.extents.iter().map(Extent::size).sum::<u64>()
     }
 
     /// Reads the changes after the base. The rest is read as the entries are taken.

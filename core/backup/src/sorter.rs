@@ -33,24 +33,32 @@ pub fn visit_parts<E: From<Malformed>>(
 ) -> Result<(), E> {
     let mut keys = Vec::new();
     for _ in 0..codec::take::<usize>(&mut rest)? {
-        let (position, _time, has_outcome): (_, UnixMillis, bool) = codec::take(&mut rest)?;
-        let start = rest;
-        if has_outcome {
-            codec::take::<(&[u8], Receipt)>(&mut rest)?;
-        }
-        let outcome = has_outcome.then(|| &start[..start.len() - rest.len()]);
-        keys.clear();
-        for _ in 0..codec::take::<usize>(&mut rest)? {
-            let (start, mut is_change) = (rest, false);
-            let key = codec::take(&mut rest)?;
-            let expiry = take_changes(&mut rest, |_| is_change = true)?;
-            if is_change || expiry.is_some() {
-                keys.push((key, &start[..start.len() - rest.len()]));
-            }
-        }
-        take(Part { position, outcome, keys: &keys })?;
+        take(take_part(&mut rest, &mut keys)?)?;
     }
     Ok(())
+}
+
+/// Reads one part, whose keys it lists in `keys`.
+pub fn take_part<'a: 'b, 'b>(
+    rest: &mut &'a [u8],
+    keys: &'b mut Vec<(&'a [u8], &'a [u8])>,
+) -> Result<Part<'b>, Malformed> {
+    let (position, _time, has_outcome): (_, UnixMillis, bool) = codec::take(rest)?;
+    let start = *rest;
+    if has_outcome {
+        codec::take::<(&[u8], Receipt)>(rest)?;
+    }
+    let outcome = has_outcome.then(|| &start[..start.len() - rest.len()]);
+    keys.clear();
+    for _ in 0..codec::take::<usize>(rest)? {
+        let (start, mut is_change) = (*rest, false);
+        let key = codec::take(rest)?;
+        let expiry = take_changes(rest, |_| is_change = true)?;
+        if is_change || expiry.is_some() {
+            keys.push((key, &start[..start.len() - rest.len()]));
+        }
+    }
+    Ok(Part { position, outcome, keys })
 }
 
 /// Reads what follows the key in a `KeyChanges`.
@@ -79,7 +87,7 @@ impl Sorter {
         self.index.is_empty()
     }
 
-    /// Takes a key's next change, from a [`Part`].
+    /// Takes a key's next change [in the order of commits](crate::order), from a [`Part`].
     pub fn add(&mut self, (key, changes): (&[u8], &[u8]), age: Age) {
         self.index.push(u64::from(cursor_of(key)) << 32 | self.records.len() as u64);
         codec::put_number(

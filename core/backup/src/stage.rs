@@ -11,18 +11,11 @@ use tallyport_model::{
     backup::standby::{
         self, Chunk, Item, Mark, PROMOTION, RestoreReport, StandbyOrder, StandbyState,
     },
-    codec::{self, Malformed},
+    codec,
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
 };
 
-use crate::{
-    Site,
-    changes::Extent,
-    files::Shelf,
-    limits::stage::MEMORY,
-    net::Age,
-    sorter::{Sorter, visit_parts},
-};
+use crate::{Site, files::Shelf, limits::stage::MEMORY, net::Age, order::Pieces, sorter::Sorter};
 
 /// What a command says when a recovery has taken back something that a shard had acknowledged.
 pub const LOST_LOG: &str = "a shard has lost part of its log; run the command again";
@@ -102,7 +95,7 @@ pub struct Stage {
     round: Round,
     shard: usize,
     slots: (Slot, Slot),
-    pieces: Vec<Extent>,
+    pieces: Pieces,
     /// The number of the next chunk.
     number: u32,
     ends_round: bool,
@@ -114,14 +107,13 @@ impl Stage {
         let (Round { from, to, .. }, pieces) = (self.round.clone(), mem::take(&mut self.pieces));
         let own = SlotRange { first: self.slots.0, last: self.slots.1 };
         let (mut sorter, mut outcomes, mut outcome_bytes) = (Sorter::default(), Vec::new(), 0);
-        for body in (Shelf { files: site.files(), id: to.backup }).read_pieces(&pieces) {
+        let mut in_order = pieces.read(Shelf { files: site.files(), id: to.backup });
+        for _ in &pieces.extents {
             if sorter.is_full(MEMORY.get()) || outcome_bytes >= MEMORY.get() / 2 {
                 self.send(site, (mem::take(&mut sorter), mem::take(&mut outcomes)), false).await?;
                 outcome_bytes = 0;
             }
-            let body = body?;
-            site.note_progress(body.len())?;
-            visit_parts(&body, |part| {
+            let size = in_order.visit_next(|part| {
                 // mutant: standby_takes_each_change_once
                 if part.position.at <= from.at || part.position.at > to.at {
                     return Ok(());
@@ -134,8 +126,9 @@ impl Stage {
                     outcome_bytes += outcome.len();
                     outcomes.extend(own.contains(entry.slot()).then_some(Item::Outcome(entry)));
                 }
-                Ok::<_, Malformed>(())
+                Ok(())
             })?;
+            site.note_progress(size.unwrap_or(0))?;
         }
         self.send(site, (sorter, outcomes), self.ends_round).await?;
         Ok(self.number)

@@ -21,10 +21,13 @@ use tallyport_model::{
 };
 
 use crate::{
-    Done, Host, Job, Site, bases,
+    Done, Host, Job, Site,
+    bases::{self, Base},
+    catalog::Catalog,
     copy::{CopyPages, explain, unexpected},
     files::Shelf,
     format::{BASES, Manifest, ShardFiles},
+    limits::bases::SEGMENTS,
 };
 
 /// Replaces the stored manifest, durably, unless another run has replaced it.
@@ -103,14 +106,31 @@ impl Backup {
         Ok(has_more)
     }
 
-    /// Folds the changes since the last base into a new one.
+    /// Folds the changes since the last base into a new one, or into several if they are in many segments.
     pub async fn make_base(&self, host: &impl Host) -> Result<()> {
         let mut manifest = self.manifest().clone();
-        let (base, bytes) = bases::make(host, &manifest).await?;
+        let mut base = bases::to_build_on(host, &mut manifest)?;
+        let segments = base.segments..manifest.changes.count();
+        for end in Catalog::new(&manifest).stops(host, segments, SEGMENTS.get()).await? {
+            let bytes;
+            (base, bytes) = bases::make(host, &manifest, base, end).await?;
+            self.save_base(host, &mut manifest, &base, bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Adds a base that stands for so many more bytes of changes.
+    fn save_base(
+        &self,
+        host: &impl Host,
+        manifest: &mut Manifest,
+        base: &Base,
+        bytes: u64,
+    ) -> Result<()> {
         // An earlier try of this run may have written its file.
         let layout = &mut manifest.layout;
         let name = layout.bases.push(BASES, host.random() as u32);
-        layout.bases.bytes += self.shelf(host).write(&name, &base)?;
+        layout.bases.bytes += self.shelf(host).write(&name, base)?;
         layout.bases.bytes += base.written.iter().map(|layer| layer.bytes).sum::<u64>();
         let is_latest = base.segments == manifest.changes.count();
         let bytes = if is_latest { manifest.changes.bytes } else { layout.based.1 + bytes };

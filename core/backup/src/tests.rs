@@ -1,5 +1,7 @@
 //! Backups of a made-up shard, whose every state is known.
 
+mod splits;
+
 use std::collections::BTreeMap;
 
 use tallyport_model::{

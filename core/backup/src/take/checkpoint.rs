@@ -34,7 +34,7 @@ impl Backup {
         let series = self.manifest().changes.clone();
         let (open, mut copied) = (Mutex::new(OpenSegment { series, ..Default::default() }), 0);
         let grants = loop {
-            // A key's changes must be stored in order, so a shard's follow those of the one that it came from.
+            // A shard's changes follow those of the one that it came from, so that few are read before their turn.
             let (shards, slots) = (self.shards(), self.manifest().slots());
             let age = |shard: &usize| slots.lineage(GroupId(*shard as u16)).count();
             let mut rest = shards[copied..].to_vec();
@@ -45,7 +45,6 @@ impl Backup {
                     self.copy_changes(host, &groups[it], checkpoint.at, &open).await
                 };
                 host.each(groups.len(), copy).await?;
-                // mutant: parent_changes_first
                 self.pack_loose(host, &open, 1)?;
             }
             copied = shards.len();
