@@ -130,16 +130,20 @@ impl Splitting {
     }
 
     fn check(&mut self, seed: u64) {
+        for at in [self.rng.u64(..LAST), self.rng.u64(..LAST), self.rng.u64(..LAST), LAST] {
+            self.check_at(at, seed);
+        }
+    }
+
+    fn check_at(&mut self, at: u64, seed: u64) {
         let manifest = self.run.manifest().clone();
         let baseless = Manifest { layout: Default::default(), ..manifest.clone() };
-        for at in [self.rng.u64(..LAST), self.rng.u64(..LAST), self.rng.u64(..LAST), LAST] {
-            let mut entries = self.entries(&manifest, at);
-            // A restore that goes on may find more bases than at first, and relies on the same order.
-            assert_eq!(entries, self.entries(&baseless, at), "seed {seed} at {at}");
-            let keys = entries.partition_point(|it| !it.is_receipt());
-            entries[keys..].sort_by_key(|it| tallyport_model::integer(&it.name));
-            assert_eq!(entries, self.states[at as usize].restored(), "seed {seed} at {at}");
-        }
+        let mut entries = self.entries(&manifest, at);
+        // A restore that goes on may find more bases than at first, and relies on the same order.
+        assert_eq!(entries, self.entries(&baseless, at), "seed {seed} at {at}");
+        let keys = entries.partition_point(|it| !it.is_receipt());
+        entries[keys..].sort_by_key(|it| tallyport_model::integer(&it.name));
+        assert_eq!(entries, self.states[at as usize].restored(), "seed {seed} at {at}");
     }
 }
 
@@ -161,9 +165,10 @@ fn no_base_that_was_folded_as_it_is_stored_is_believed_of_a_shard_that_has_split
     for seed in 0..200 {
         let mut backup = Splitting::new(seed);
         while backup.make_checkpoint() {
-            match backup.rng.u8(..4) {
-                0 => backup.make_base(),
-                _ => backup.make_unordered_base(),
+            backup.make_unordered_base();
+            if backup.rng.u8(..3) == 0 {
+                backup.make_base();
+                backup.check_at(backup.states.len() as u64 - 1, seed);
             }
         }
         backup.check(seed);
