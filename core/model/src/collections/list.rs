@@ -151,12 +151,9 @@ impl OrderedKind for List {
     }
 
     fn spare_members(ends: &mut Ends, rows: &mut dyn Rows, _: bool) -> Result<Option<u64>, Reason> {
-        let (notes, end) =
-            (ends.tail_length(rows.count()), FieldKey::at(u64::from(TAIL_PLACE) + 1));
-        // A restored tail was dated by other clocks, and must not sort after this cluster's appends.
-        let from = tail::end_of(TAIL_PLACE, rows.version());
+        let notes = ends.tail_length(rows.count());
         // mutant: restored_tail_is_merged_first
-        let is_ahead = notes > 0 && !rows.range(&from..&end, 1)?.is_empty();
+        let is_ahead = notes > 0 && tail::is_ahead(TAIL_PLACE, rows)?;
         Ok((notes < LONGEST_TAIL.get() as u64 && !is_ahead).then_some(0))
     }
 

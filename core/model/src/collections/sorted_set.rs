@@ -18,7 +18,7 @@ use self::{
     tree::Tree,
 };
 pub use self::{score::Score, step::*, tree::Header};
-use super::{Access, CollectionKind, FieldKey, Footprint, OrderedKind, Rows};
+use super::{Access, CollectionKind, FieldKey, Footprint, OrderedKind, Rows, tail};
 use crate::{
     Blob,
     step::{Output, Reason},
@@ -76,6 +76,10 @@ impl OrderedKind for SortedSet {
         rows: &mut dyn Rows,
         removes: bool,
     ) -> Result<Option<u64>, Reason> {
+        // mutant: restored_notes_are_merged_first
+        if tail::is_ahead(node::TAIL_PLACE, rows)? {
+            return Ok(None);
+        }
         Ok(if removes { Tree { header, rows }.size_with_tail()?.checked_sub(1) } else { Some(0) })
     }
 

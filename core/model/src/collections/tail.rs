@@ -47,6 +47,13 @@ pub(super) fn end_of(place: u32, at: Timestamp) -> FieldKey {
     row(place, Position::end_of(at), 999)
 }
 
+/// Whether any note is dated after the key's version, as one that was restored from a cluster with other clocks
+/// can be. This cluster's notes might sort before it, so such a collection is not shared until it has been merged.
+pub(super) fn is_ahead(place: u32, rows: &mut dyn Rows) -> Result<bool, Reason> {
+    let (from, end) = (end_of(place, rows.version()), FieldKey::at(u64::from(place) + 1));
+    Ok(!rows.range(&from..&end, 1)?.is_empty())
+}
+
 /// The notes that are dated no later than `through`, in order.
 pub(super) fn read(
     place: u32,

@@ -282,6 +282,28 @@ fn a_tail_from_a_cluster_with_faster_clocks_stays_before_later_appends() {
 }
 
 #[test]
+fn notes_from_a_cluster_with_faster_clocks_stay_before_later_changes() {
+    let mut harness = Harness::new();
+    harness.use_coordinator_ahead_by(5);
+    run(&mut harness, steps("b1", [zadd(1, "ann"), zadd(5, "bob")]));
+    let backup = back_up(&mut harness);
+    commit_backwards(&mut harness, [zadd(2, "ann"), zadd(6, "bob")]);
+    let entries = backup.entries(&mut harness);
+    harness.pass(6000);
+
+    let mut harness = restore(entries);
+    let first = prepare(&mut harness, zadd(3, "ann"));
+    let resolve = decide(&mut harness, &first);
+    // This raises the key's version and changes no member, so it merges nothing.
+    let members = [9.0, 6.0].map(|it| (Score::new(it).unwrap(), "bob".into())).into();
+    let add = SortedSetStep::Add { members, only: Only::default(), counts_changes: false };
+    let second = send(&mut harness, steps("b1", [SortedSet::op(&add)]));
+    harness.deliver(&resolve);
+    outputs(&mut harness, second);
+    assert_eq!(names(&mut harness, zrange()), "ann bob");
+}
+
+#[test]
 fn a_large_list_that_is_not_in_memory_keeps_the_order_of_commits() {
     let elements = vec![Blob::from("old"); 20_000];
     let mut harness =
