@@ -42,7 +42,7 @@ use crate::{
     row_keys::{self, RecordRow, Space},
     split::{Ownership, child, cut_in},
     txn::{
-        intents::decode_row,
+        intents::{decode_row, shares_string},
         records::{Marks, Record},
     },
 };
@@ -118,6 +118,7 @@ struct Intent {
     id: Option<Blob>,
     coordinator: Address,
     lifetime: Lifetime,
+    shares_string: bool,
     /// Those of its commit, once the log has shown that.
     late: Option<Box<LateWrites>>,
 }
@@ -239,8 +240,10 @@ impl LogScan {
                 _ => {}
             }
         }
+        let prepared =
+            |(attempt, Intent { anchor, .. })| (attempt, AttemptState::Prepared { anchor });
         // mutant: recover_misses_carried_intent
-        attempts.extend(self.carried_intents()?);
+        attempts.extend(self.carried_intents()?.into_iter().map(prepared));
         // A handover comes from a committed entry of the parent, whether or not this one is known to be.
         let born_at = self.ownership()?.born.map(|(_, at)| at).unwrap_or_default();
         Ok(TxnSummary {
@@ -404,7 +407,11 @@ impl LogScan {
             let has_twin = self.applied_digests.contains(&self.digest(intent));
             let is_proved = |step: &Step| {
                 !has_twin
-                    && self.later_writes.rules_out_repeat(step, intent.lifetime)
+                    && self.later_writes.rules_out_repeat(
+                        step,
+                        intent.lifetime,
+                        intent.shares_string,
+                    )
                     && open.get(&step.key).into_iter().flatten().all(is_shown)
             };
             let writes = intent.steps.iter().filter(|step| step.op.writes()).enumerate();
@@ -432,6 +439,9 @@ impl LogScan {
         let mut unfinished = request.rebuilt.keys().filter(|&&it| self.lacks_handover(it, request));
         let is_cut_short = unfinished.any(|it| is_party(&it));
         self.audit.is_cut_short |= is_cut_short;
+        self.audit.has_handover = self.ownership()?.born.is_some();
+        // mutant: recover_lists_carried_intents
+        self.examine_handover(request)?;
         // The open intents come last, since a page may have the record of a retry.
         let mut open = Vec::new();
         for (name, value) in std::mem::take(&mut self.txn_records) {
@@ -574,6 +584,7 @@ impl LogScan {
             id,
             coordinator: coordinator.into(),
             lifetime: Lifetime::default(),
+            shares_string: shares_string(row),
             late: None,
         })
     }

@@ -152,6 +152,10 @@ pub struct Audit {
     pub in_doubt: Vec<(Attempt, Address)>,
     /// A rebuilt shard's open intents of which their anchors have lost nothing, each with its coordinator.
     pub revived: Vec<(RevivedIntent, Address)>,
+    /// The intents in a split's handover that this shard still owes, each with the child that is to get it.
+    pub carried: Vec<(GroupId, Finding)>,
+    /// A split has made this shard, and its log has the handover. So its own findings cover those intents.
+    pub has_handover: bool,
 }
 
 /// An intent that is open on a survivor, and that the lost replicas may have resolved. Its anchor may

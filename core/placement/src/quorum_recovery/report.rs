@@ -53,12 +53,25 @@ pub(super) fn write(
         rebuilds_map: plan::map_founder(plan).is_some(),
         slots: map.slots_with(u16::MAX),
         shards: shards.collect(),
-        transactions: merge_findings(&with_late_writes(audits, plan), &|shard, attempt| {
-            plan::commits_intent(plan, shard, attempt)
-        }),
+        transactions: merge_findings(
+            &with_late_writes(&with_carried(audits), plan),
+            &|shard, attempt| plan::commits_intent(plan, shard, attempt),
+        ),
         omitted: audits.values().map(|audit| audit.omitted).sum(),
         clock_lead_ms: 0,
     }
+}
+
+/// Gives each child that lacks its handover the findings that its parent has made of the intents in that.
+fn with_carried(audits: &BTreeMap<GroupId, Audit>) -> BTreeMap<GroupId, Audit> {
+    let mut all = audits.clone();
+    for (child, finding) in audits.values().flat_map(|audit| &audit.carried) {
+        let audit = all.entry(*child).or_default();
+        if !audit.has_handover {
+            audit.findings.push(finding.clone());
+        }
+    }
+    all
 }
 
 /// Puts a script's writes in the place of each key that was lent to it, if any shard or coordinator knows them.
@@ -327,6 +340,35 @@ mod tests {
         let parts = &merge_findings(&audits, &|_, _| false)[0].parts;
         let states = Vec::from_iter(parts.iter().map(|part| part.state));
         assert_eq!(states, [PartState::Aborted, PartState::Applied]);
+    }
+
+    #[test]
+    fn an_intent_in_a_handover_is_listed_for_the_child_unless_that_has_taken_it() {
+        let ([parent, child], attempt) = ([0, 1].map(GroupId), Attempt::default());
+        let finding = Finding {
+            attempt,
+            first_start: None,
+            is_committed: false,
+            fate: Some(TxnOutcome::InDoubt),
+            rebuilt: vec![parent],
+            id: None,
+            writes: vec!["SET k 1".into()],
+            loans: BTreeMap::new(),
+            late: None,
+            maybe_repeated: BTreeSet::new(),
+            may_be_resend: false,
+            state: PartState::SplitAway,
+        };
+        let listed = |has_handover| {
+            let carried = vec![(child, finding.clone())];
+            let audits = [
+                (parent, Audit { carried, ..Audit::default() }),
+                (child, Audit { has_handover, ..Audit::default() }),
+            ];
+            let listed = merge_findings(&with_carried(&audits.into()), &|_, _| false);
+            Vec::from_iter(listed.iter().flat_map(|it| &it.parts).map(|it| (it.shard, it.state)))
+        };
+        assert_eq!([listed(false), listed(true)], [vec![(1, PartState::SplitAway)], vec![]]);
     }
 
     #[test]

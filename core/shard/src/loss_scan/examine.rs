@@ -180,9 +180,12 @@ impl LogScan {
         }
         let deleted = by_version.remove(&None).unwrap_or_default();
         for (attempt, record) in decode_page(page)? {
-            let Some(record @ Record { result: Ok(done), keeper: None, .. }) = &record else {
+            let Some(record @ Record { result: Ok(done), keeper, .. }) = &record else { continue };
+            if keeper.is_some() {
+                // mutant: recover_uses_dropped_copy
+                self.complete_intents(attempt, (record, done.at), request);
                 continue;
-            };
+            }
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
             own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let first_start = record.first_start.unwrap_or(attempt.start_ts);
@@ -265,8 +268,7 @@ impl LogScan {
     }
 
     /// A copy of a record will commit the intents that it reaches. So an anchor that has lost the record
-    /// is given it back, or it would abort the others, and nobody could list which were which. A rebuilt
-    /// participant is given the commit too, since its anchor may have forgotten it.
+    /// is given it back, or it would abort the others, and nobody could list which were which.
     pub(super) fn examine_copies(
         &mut self,
         page: &[u8],
@@ -286,20 +288,29 @@ impl LogScan {
             };
             if request.rebuilt.get(&shard).is_some_and(is_lost) {
                 let relay = Relay::to_others(anchor, &unresolved);
-                let commit = Commit { at: done.at, receipt: None, relay, late: late.clone() };
+                let commit = Commit { at: done.at, receipt: None, relay, late };
                 self.audit.commits.push((shard, attempt, commit));
-            }
-            for &participant in &unresolved {
-                if let Some(shard) =
-                    self.holder_of_intent(participant, attempt, &unresolved, request)
-                {
-                    let commit =
-                        Commit { at: done.at, receipt: None, relay: None, late: late.clone() };
-                    self.audit.commits.push((shard, attempt, commit));
-                }
             }
         }
         Ok(())
+    }
+
+    /// Gives a commit to each rebuilt participant that a copy of its record names, since its anchor may have
+    /// forgotten it. The copy counts even if it has been dropped: the lost replicas may have said that they had it.
+    fn complete_intents(
+        &mut self,
+        attempt: Attempt,
+        (copy, at): (&Record, Timestamp),
+        request: &AuditRequest,
+    ) {
+        for &participant in &copy.unresolved {
+            if let Some(shard) =
+                self.holder_of_intent(participant, attempt, &copy.unresolved, request)
+            {
+                let commit = Commit { at, receipt: None, relay: None, late: copy.late_writes() };
+                self.audit.commits.push((shard, attempt, commit));
+            }
+        }
     }
 
     /// A survivor's intent that is older than both this anchor's record table and its log has no outcome

@@ -4,28 +4,57 @@ use tallyport_model::{
     GroupId, Slot,
     codec::{self, Malformed},
     protocol::Attempt,
-    quorum_recovery::{AttemptState, AuditRequest, TxnSummary},
+    quorum_recovery::{AttemptState, AuditRequest, Finding, PartState, TxnOutcome, TxnSummary},
     split::Handover,
 };
 
-use super::LogScan;
+use super::{Intent, LogScan};
 use crate::{
+    limits::loss_scan::MAX_FINDINGS,
     row_keys::{self, RecordRow},
     split::rows::ledger_rows,
 };
 
 impl LogScan {
     /// The intents in a handover that this shard still owes. No other surviving row may have them.
-    pub(super) fn carried_intents(&self) -> Result<Vec<(Attempt, AttemptState)>, Malformed> {
+    pub(super) fn carried_intents(&self) -> Result<Vec<(Attempt, Intent)>, Malformed> {
         let Some(row) = self.txn_records.get(row_keys::HANDOVER) else { return Ok(Vec::new()) };
         let (handover, mut carried) = (codec::decode::<Handover>(row)?, Vec::new());
         for (row, value) in ledger_rows(&handover) {
             if let RecordRow::Intent(attempt) = RecordRow::parse(row)? {
-                let anchor = self.decode_intent(value)?.anchor;
-                carried.push((attempt, AttemptState::Prepared { anchor }));
+                carried.push((attempt, self.decode_intent(value)?));
             }
         }
         Ok(carried)
+    }
+
+    /// Describes those intents on behalf of the child, whose own audit finds none until it has the handover.
+    /// Neither shard can tell how they will end.
+    pub(super) fn examine_handover(&mut self, request: &AuditRequest) -> Result<(), Malformed> {
+        for (attempt, intent) in self.carried_intents()? {
+            let child = self.slots.owner(intent.participant);
+            let fate = match request.rebuilt.get(&intent.anchor) {
+                // The anchor's own audit says whether it is affected.
+                None => None,
+                Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
+                    Some(AttemptState::Committed) => None,
+                    Some(AttemptState::Prepared { .. }) | None => Some(TxnOutcome::InDoubt),
+                    Some(_) => continue,
+                },
+            };
+            let shards = [intent.anchor, self.shard, child].into_iter();
+            let rebuilt = Vec::from_iter(shards.filter(|it| request.rebuilt.contains_key(it)));
+            if rebuilt.is_empty() {
+                continue;
+            }
+            let finding =
+                Finding { fate, ..intent.describe(attempt, rebuilt, PartState::SplitAway) };
+            match self.audit.carried.len() < MAX_FINDINGS {
+                true => self.audit.carried.push((child, finding)),
+                false => self.audit.omitted += 1,
+            }
+        }
+        Ok(())
     }
 
     /// Whether this shard is known to have been cut from its parent, and its survivor lacks the handover.

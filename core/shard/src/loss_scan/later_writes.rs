@@ -56,12 +56,20 @@ impl LaterWrites {
     }
 
     /// Whether the log proves that nothing has repeated this step of an intent that is still watched.
-    pub fn rules_out_repeat(&self, step: &Step, lifetime: Lifetime) -> bool {
+    pub fn rules_out_repeat(&self, step: &Step, lifetime: Lifetime, shares_string: bool) -> bool {
         let is_unwritten = |since| self.keys[&step.key].last_write <= since;
-        match step.op {
-            // Only an add can be repeated while the intent stands.
-            Op::Add { .. } => lifetime.created.is_some_and(is_unwritten),
-            _ => lifetime.ended.is_none_or(is_unwritten),
+        let is_shared = match &step.op {
+            Op::Add { .. } => true,
+            // An earlier release's intent does not say if it shares a string, but the log may show it.
+            Op::Set { field: None, .. } => shares_string || lifetime.created.is_some(),
+            // A write of a member holds that member alone, and an append names none.
+            // mutant: recover_repeated_append
+            op => op.footprint().is_some_and(|it| it.members.is_empty()),
+        };
+        // Only a write that is shared can be repeated while the intent stands.
+        match is_shared {
+            true => lifetime.created.is_some_and(is_unwritten),
+            false => lifetime.ended.is_none_or(is_unwritten),
         }
     }
 }

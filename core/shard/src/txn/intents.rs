@@ -21,7 +21,7 @@ use tallyport_model::{
     stored::{StoredAddress, StoredCommit},
 };
 
-pub use self::row::decode_row;
+pub use self::row::{decode_row, shares_string};
 use super::context::TxnContext;
 use crate::{
     Tuning,
@@ -56,6 +56,8 @@ pub struct Intent {
     pub(super) plan: Option<Box<Plan>>,
     /// If it is part of a batch and has [loose] keys, its other keys.
     pub(super) tied: TiedKeys,
+    /// Whether it was granted a string by delegation, under any leader.
+    shares_string: bool,
     patience: Patience,
     /// Whether a pin, a recovery or a key's history has waited for it. Those are in no lock's queue.
     is_awaited: bool,
@@ -392,6 +394,7 @@ impl Intents {
         ctx: &mut TxnContext,
     ) {
         let mut intent = self.begin(new, clock.now(), ctx.outbox.open_batch(), ctx.tuning);
+        intent.shares_string = requests.iter().any(LockRequest::is_delegated_overwrite);
         intent.soonest = soonest;
         // mutant: guard_intent/2
         (intent.plan, intent.requests) = (Some(Box::new(plan)), requests);
@@ -471,6 +474,7 @@ impl Intents {
         let new = NewIntent { coordinator, txn_meta, participant, far_id, tied };
         let mut intent = self.begin(new, clock.now(), BatchId::NONE, ctx.tuning);
         intent.soonest = Some(UnixMillis::MIN);
+        intent.shares_string = shares_string(row);
         (intent.requests, intent.plan) = (plan.lock_requests(|_, _| false), Some(Box::new(plan)));
         ctx.locks.grant(&intent.holder, &intent.requests, clock.now());
         self.open.insert(attempt, intent);
@@ -508,6 +512,7 @@ impl Intents {
         (intent.coordinator, intent.arrived) = (coordinator, arrived);
         (intent.logged_in, intent.logged_at) = (logged_in, 0);
         intent.far_id.set(far_id);
+        intent.shares_string = false;
         intent.tied = tied;
         intent
     }
@@ -523,6 +528,7 @@ impl Intent {
             flat: FlatSteps::default(),
             plan: None,
             tied: None,
+            shares_string: false,
             patience: Patience::Untried,
             is_awaited: false,
             requests: Vec::new(),
@@ -578,6 +584,7 @@ impl Intent {
                 logged_at: _,
                 logged_in: _,
                 suspect_at: _,
+                shares_string: _,
             }
         )
     }

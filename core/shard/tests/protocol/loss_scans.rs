@@ -3,6 +3,8 @@
 //! An operator makes again the writes that are listed as not applied, and no others. So an error in
 //! either direction changes somebody's balance.
 
+mod shared_keys;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
@@ -199,6 +201,21 @@ fn an_anchor_that_has_lost_a_record_is_given_the_copy_that_the_ids_shard_keeps()
     harness.pass(1000);
     assert_eq!(harness.run("GET a, GET c"), "10 11");
     harness.intercept(Resolve);
+}
+
+/// So two runs of the command list the same, although the copy is collected between them.
+#[test]
+fn an_intent_is_completed_from_a_copy_that_only_the_log_still_has() {
+    let mut harness = Harness::new();
+    let anchor = Replica::of(&mut harness, 'a');
+    harness.delay(Resolve);
+    assert_eq!(harness.run("ID b7, ADD a 1, ADD b 1, ADD c 1"), "ok");
+    let survivors = [anchor, Replica::of(&mut harness, 'c')];
+    harness.allow(Resolve);
+    harness.pass(10_000);
+    assert_eq!(harness.report('b').records, 0);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &survivors);
+    assert!(audit.commits.iter().any(|(shard, ..)| *shard == survivors[1].group()));
 }
 
 #[test]
@@ -1109,6 +1126,22 @@ fn an_intent_that_survives_only_in_a_handover_is_completed() {
 fn a_carried_intents_commit_goes_to_the_parent_and_is_listed_if_only_that_is_rebuilt() {
     expect_commit_given_to(PARENT, &[PARENT]);
     assert_eq!(fates(&audit_after_cut(true, &[PARENT])), [Some(TxnOutcome::InDoubt)]);
+}
+
+#[test]
+fn an_intent_in_a_handover_is_described_by_the_parent_if_its_anchor_has_lost_the_commit() {
+    let mut harness = std::mem::ManuallyDrop::new(Harness::new());
+    let slots = cut_after(&mut harness, |harness| {
+        harness.delay(Resolve);
+        assert_eq!(harness.run("SET a 1, SET d 1"), "ok");
+    });
+    let parent = Replica::of(&mut harness, 'd');
+    let summary = parent.scan(&mut harness, &AuditRequest::default()).summarize().ok();
+    let request = AuditRequest { rebuilt: [(GroupId(0), None), (PARENT, summary)].into() };
+    let audit = parent.scan_with(slots, &mut harness, &request).finish(true, &request).unwrap();
+    let carried = audit.carried.iter().map(|(to, it)| (*to, it.fate, it.state, it.writes.len()));
+    let in_doubt = (CHILD, Some(TxnOutcome::InDoubt), PartState::SplitAway, 1);
+    assert_eq!(Vec::from_iter(carried), [in_doubt]);
 }
 
 /// An expected failure: journal/bugs/recovery/revived-cut-tears-trades.md says why.

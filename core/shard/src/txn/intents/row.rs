@@ -6,6 +6,9 @@
 //! ```text
 //! eight bytes of 255, which no timestamp is | an IntentRow that lists no steps | the flat steps
 //! ```
+//!
+//! If the intent shares a [delegated string](crate::txn::delegation::overwrites), eight other such bytes come first.
+//! Nothing else would tell a [recovery](crate::LogScan) that a retry could overwrite that string beside it.
 
 use std::borrow::Cow;
 
@@ -21,6 +24,7 @@ use super::{Intent, IntentRow, Work};
 use crate::mvcc::cache::Cache;
 
 const FLAT: [u8; 8] = [u8::MAX; 8];
+const SHARES_STRING: [u8; 8] = (u64::MAX - 1).to_le_bytes();
 
 impl Intent {
     /// The head is written as serde would write an [`IntentRow`].
@@ -30,6 +34,10 @@ impl Intent {
             out.push(bytes.is_some().into());
             bytes.into_iter().for_each(|bytes| codec::put_bytes(bytes, out));
         };
+        // mutant: delegated_intent_says_so
+        if self.shares_string {
+            out.extend_from_slice(&SHARES_STRING);
+        }
         if self.plan.is_none() {
             out.extend_from_slice(&FLAT);
         }
@@ -66,8 +74,14 @@ fn write_rare(part: &impl Serialize, out: &mut Vec<u8>) {
     codec::encode_into(part, out);
 }
 
+/// Whether the intent that has this row was granted a string by delegation.
+pub fn shares_string(row: &[u8]) -> bool {
+    row.starts_with(&SHARES_STRING)
+}
+
 /// Reads either form.
 pub fn decode_row(row: &[u8]) -> Result<IntentRow, Malformed> {
+    let row = row.strip_prefix(&SHARES_STRING).unwrap_or(row);
     let Some(mut rest) = row.strip_prefix(&FLAT) else { return codec::decode(row) };
     let mut intent: IntentRow = codec::take(&mut rest)?;
     intent.3 = StepsRef::check(rest)?.to_vec();
