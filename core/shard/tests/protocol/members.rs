@@ -293,13 +293,12 @@ fn notes_from_a_cluster_with_faster_clocks_stay_before_later_changes() {
 
     let mut harness = restore(entries);
     let first = prepare(&mut harness, zadd(3, "ann"));
-    let resolve = decide(&mut harness, &first);
     // This raises the key's version and changes no member, so it merges nothing.
     let members = [9.0, 6.0].map(|it| (Score::new(it).unwrap(), "bob".into())).into();
     let add = SortedSetStep::Add { members, only: Only::default(), counts_changes: false };
-    let second = send(&mut harness, steps("b1", [SortedSet::op(&add)]));
-    harness.deliver(&resolve);
-    outputs(&mut harness, second);
+    let second = try_prepare(&mut harness, SortedSet::op(&add));
+    let resolves = Vec::from_iter([first].iter().chain(&second).map(|it| decide(&mut harness, it)));
+    resolves.iter().rev().for_each(|resolve| harness.deliver(resolve));
     assert_eq!(names(&mut harness, zrange()), "ann bob");
 }
 
