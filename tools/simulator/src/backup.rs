@@ -236,6 +236,7 @@ impl Run {
         }
         self.follow_until(&mut backup, self.storm_until)?;
         self.recover()?;
+        self.split_under_shared_keys(&mut backup)?;
         self.is_history_leased = true;
         self.make_last_calls()?;
         // The checkpoint that is under way was chosen before the last commits.
@@ -245,7 +246,7 @@ impl Run {
         Ok((backup, states))
     }
 
-    fn await_checkpoint(&mut self, backup: &mut Backup) -> Verdict {
+    pub fn await_checkpoint(&mut self, backup: &mut Backup) -> Verdict {
         let last = backup.checkpoints();
         self.eventually_copied(|run| {
             run.follow_until(backup, run.cluster.now + millis(300))?;

@@ -10,6 +10,7 @@ pub mod deposed_leader;
 pub mod disk_copies;
 pub mod links;
 pub mod settings;
+pub mod shared_keys;
 pub mod single;
 pub mod slow_nodes;
 pub mod split_batches;

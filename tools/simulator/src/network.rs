@@ -161,6 +161,11 @@ impl Storm {
         Storm::of_lost(&[Kind::Resolve, Kind::Release])
     }
 
+    /// Half of the commits reach their participants at once, and the others seconds later, however often they ask.
+    pub fn of_some_outcomes() -> Storm {
+        Storm { lost: &[Kind::Status], ..Storm::of_late(Kind::Resolve, seconds(3)) }
+    }
+
     /// Messages of these kinds never arrive.
     pub fn of_lost(lost: &'static [Kind]) -> Storm {
         Storm { lost, ..Storm::default() }

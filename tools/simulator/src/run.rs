@@ -283,8 +283,9 @@ impl Run {
             self.splits_may_wait = backup.is_some();
             self.recover()?;
         }
-        if let Some(backup) = backup {
-            self.cluster.history.restored_states = self.finish_backup(&mut { backup })?.into();
+        if let Some(mut backup) = backup {
+            self.split_under_shared_keys(&mut backup)?;
+            self.cluster.history.restored_states = self.finish_backup(&mut backup)?.into();
         }
         if std::mem::take(&mut self.splits_may_wait) && self.cluster.is_splitting() {
             self.recover()?;

@@ -94,10 +94,14 @@ impl Cluster {
 
     pub fn has_room_for_a_split(&self) -> bool {
         let planned = &self.history.owners.planned;
-        // Some checks write one key on every shard, in a single transaction.
-        let most = self.setup.max_write_steps().unwrap_or(usize::MAX);
-        usize::from(planned.shard_count()) + MAX_SPLITS / 2 < most
+        self.can_check_another_shard()
             && usize::from(planned.shard_count() - planned.formed_with()) < MAX_SPLITS
+    }
+
+    /// Some checks write one key on every shard, in a single transaction.
+    pub fn can_check_another_shard(&self) -> bool {
+        let most = self.setup.max_write_steps().unwrap_or(usize::MAX);
+        usize::from(self.history.owners.planned.shard_count()) + MAX_SPLITS / 2 < most
     }
 
     /// Tells each node how large the shards are, which a simulated disk does not do by itself.

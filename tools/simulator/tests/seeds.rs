@@ -13,7 +13,7 @@ fn assert_passed(seed: u64, report: Report) {
 
 /// Paths that only several features together, or a shrunken threshold, lead to. If no seed reaches
 /// one any more, then the seeds pass for want of trying.
-const MUST_BE_REACHED: [&str; 18] = [
+const MUST_BE_REACHED: [&str; 23] = [
     "feature: no fault",
     "a key that was in use is tried after a fault",
     "a request serves several statements",
@@ -32,6 +32,11 @@ const MUST_BE_REACHED: [&str; 18] = [
     "connections: a connection moves",
     "connections: a move is given up",
     "split: the planner begins one by itself",
+    "split: a delegated string's intent is carried",
+    "split: a delegated counter's intent is carried",
+    "split: an intent that shares a collection is carried",
+    "split: a loan is carried",
+    "backup: a child's change comes before its parent's",
 ];
 const RELIEF_MUST_REACH: [&str; 2] = [
     "placement: a leader leaves a worker that queues",

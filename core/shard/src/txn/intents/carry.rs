@@ -6,6 +6,22 @@ use super::{Intent, Intents};
 use crate::{Tuning, mvcc::cache::Cache, outbox::Outbox, row_keys, txn::context::TxnContext};
 
 impl Intent {
+    /// Tells a simulation which ways of sharing a key have met a cut.
+    fn note_sharing(&self) {
+        for request in &self.requests {
+            if request.is_delegated_overwrite() {
+                coverage::reached("split: a delegated string's intent is carried");
+            } else if request.delegated_amount().is_some() {
+                coverage::reached("split: a delegated counter's intent is carried");
+            } else if request.claim != Default::default() {
+                coverage::reached("split: an intent that shares a collection is carried");
+            }
+        }
+        if self.has_step(|step| step.loan().is_some()) {
+            coverage::reached("split: a loan is carried");
+        }
+    }
+
     fn allows_cut_at(&self, at: Slot, cache: &Cache) -> bool {
         let goes = self.participant >= at;
         let mut keys = self.keys();
@@ -50,6 +66,7 @@ impl Intents {
         for attempt in self.starting_at(at) {
             coverage::reached("split: an intent is carried");
             let mut intent = self.open.remove(&attempt).expect("it was just found");
+            intent.note_sharing();
             ctx.outbox.log(Change::Delete { row: row_keys::CARRIED });
             ctx.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
             if intent.emptied.is_some() {
