@@ -188,6 +188,11 @@ impl MembershipTarget {
         let has_last_step = |id| ctx.raft.matched(id) >= ctx.raft.last_change;
         // Nobody can vouch for an only voter, so a new one must have evidence on its disk, and so be fit.
         let is_fit = |id| leadership.peer(id).is_some_and(|peer| peer.health == Health::Fit);
+        // The same holds if the target needs a new voter because another is down, and so would not answer it.
+        let is_sure = |id| is_ready(id) && (voters.contains(&id) || is_fit(id));
+        // mutant: needed_voter_has_evidence
+        let survives_crash =
+            target.iter().all(|&id| is_ready(id)) || quorum::is_majority(target, is_sure);
         let can_commit = |ids| quorum::is_majority(ids, |id| is_ready(id) && has_last_step(id));
         let can_promote =
             promote.iter().all(|&id| is_ready(id) && (target.len() > 1 || is_fit(id)));
@@ -196,7 +201,8 @@ impl MembershipTarget {
         }
         if quorum::is_majority(target, is_ready) {
             let demote = missing(voters, target);
-            return can_commit(target).then_some(ConfChange::EnterJoint { promote, demote });
+            return (can_commit(target) && survives_crash)
+                .then_some(ConfChange::EnterJoint { promote, demote });
         }
 
         // A voter that has rebooted is silent until every other has answered it, which a lost one never

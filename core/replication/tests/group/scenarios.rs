@@ -810,6 +810,24 @@ fn a_voter_is_removed_before_its_replacement_on_the_same_node_is_waited_for() {
 }
 
 #[test]
+fn a_new_voter_that_a_majority_needs_beside_a_lost_one_can_crash_at_any_moment() {
+    for millis in (0..200).step_by(4) {
+        let mut harness = Harness::new();
+        harness.write(1);
+        harness.kill(2);
+        harness.run(3000);
+        harness.set_target(&[0, 2, 3], None);
+        harness.within(5000, |harness| harness.report(3).last_index > 0);
+        harness.run(millis);
+        harness.kill(3);
+        harness.run(3000);
+        harness.restart(3);
+        harness.within(10_000, |harness| harness.leader().is_some());
+        harness.write(1);
+    }
+}
+
+#[test]
 fn a_lost_voter_goes_alone_if_the_target_needs_one_that_waits_for_its_answer() {
     let mut harness = Harness::new();
     harness.set_target(&[0, 1, 2, 3, 4], None);
