@@ -45,6 +45,7 @@
 | [restore-slow-link](restore-slow-link.md) | A restore failed every time if a batch could not reach a majority within a deadline, so it now sends smaller ones once its requests fail. |
 | [restore-until-again](restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
 | [restored-as-missing](restored-as-missing.md) | A test once found a restored key missing on a full disk. No way was found for a restore to lose one, and the test had not checked that its own writes were taken. |
+| [restored-notes-double-members](restored-notes-double-members.md) | A new note sorted before a restored one, and no collection is now shared while a note is dated after its version. |
 | [restored-over](restored-over.md) | raft-engine panicked at a gap between two log files, so the files are now checked to follow on from each other first, and a gap is reported as damage. |
 | [s3-create-condition-untested](s3-create-condition-untested.md) | The test of a bucket stopped at its first refusal, and it now tries each condition. |
 | [s3-empty-folder](s3-empty-folder.md) | A folder that had been made in a web console was called "not empty". |
@@ -59,6 +60,7 @@
 | [s3-silent](s3-silent.md) | A backup ignored `SIGTERM` for as long as a request to a silent bucket lasted, so a supervisor would kill it before it said which checkpoint was its last. |
 | [s3-slow-upload](s3-slow-upload.md) | Each request had 30 seconds in all, and a transfer now has as long as its size needs. |
 | [second-promote-hides-loss](second-promote-hides-loss.md) | After an interrupted run, six shards served without their parts of a payment, and nothing said so. |
+| [split-restores-older-string](split-restores-older-string.md) | A child's change was applied after its parent's later one, and only a commit's position now orders changes. |
 | [stale-follower-rewrites-users](stale-follower-rewrites-users.md) | A `restore --follow` that woke after the promotion gave the cluster its old users and periods, and the cluster now refuses those. |
 | [standby-drops-common-patterns](standby-drops-common-patterns.md) | The rules that both sides give named each key pattern twice, and they now name it once. |
 | [standby-follows-ended-backup](standby-follows-ended-backup.md) | A supervisor's restart of the old follower made a planned promotion lose trades, and a standby now refuses to go back to an older backup. |

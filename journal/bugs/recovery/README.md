@@ -7,6 +7,7 @@
 | [crash-after-recover](crash-after-recover.md) | One crash after `tallyport recover` could leave the shard map's new group with no members, so that no node could join and every shard stayed at one copy. |
 | [crash-after-refounding](crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |
 | [founder-of-map-is-lost](founder-of-map-is-lost.md) | This bug is open: if the founder's disk is lost while it is the only voter of a new group for the shard map, that group has no majority. |
+| [handover-hides-intent](handover-hides-intent.md) | An intent that was only in a split's handover was in no audit, and the parent now describes it. |
 | [late-generation](late-generation.md) | From generation 4,096 on, a rebuilt group had a term that its peers took for nonsense, so it never got a second replica, and the limit on terms now covers every generation. |
 | [listing-applies-lost-part](listing-applies-lost-part.md) | The listing said that the recovery applies an intent whose commit was kept only for another shard. |
 | [listing-drops-voters](listing-drops-voters.md) | A recovery imposes its map on the holders of a lost one, even for a listing, and they deleted every replica that it did not know, so they now keep those as diverged. |
@@ -15,6 +16,7 @@
 | [lost-map-replaced](lost-map-replaced.md) | Whole maps were compared by version alone, which brought deleted users back after `trust-disk`, so the version now leaps at a fork and a lost map is kept until it has been merged. |
 | [lost-planner-merges](lost-planner-merges.md) | A history that was lost at `trust-disk` can have a majority of the map's group, and its planner put its own users over the cluster's, so it now merges no map which says that its own was lost. |
 | [merge-drops-voters](merge-drops-voters.md) | A lost map's later placement prevailed even for a shard that had gone on from its earlier replicas, which deleted writes that were acknowledged after `trust-disk`, so such a shard now keeps its replicas. |
+| [new-voter-without-evidence](new-voter-without-evidence.md) | A voter that was promoted beside a lost one and crashed at once stopped its shard, and it now gets its evidence first. |
 | [newer-map-returns](newer-map-returns.md) | After `trust-disk`, a map that the map's own group had lost made the planner take itself for superseded for ever, so the planner now merges such a map and commits the result under a higher version. |
 | [old-copy-over-salvage](old-copy-over-salvage.md) | A start took an old copy that had been put over a salvaged directory for the whole log and deleted the newer files, and it now calls that damage and changes nothing. |
 | [old-map-rebuilds-again](old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
@@ -61,6 +63,8 @@
 | [intent-blocks-lost-cut](intent-blocks-lost-cut.md) | This bug is open: a parent that has lost its cut does not hear how an intent on both halves has ended, so it does not serve again. |
 | [salvage-lists-sold-swords](salvage-lists-sold-swords.md) | A split's unfinished copy was listed as lost although the old shard had lost nothing, and repairing its keys made second swords. |
 | [salvage-waits-for-room](salvage-waits-for-room.md) | It waited for ever, in silence, for room for its second copy of the log. |
+| [second-run-drops-commit](second-run-drops-commit.md) | A copy of a commit's record counted only until it was collected, and now counts while the log has it. |
+| [shared-write-is-denied](shared-write-is-denied.md) | The audit supposed that only an add can be repeated beside its intent, and now knows of appends and delegated strings. |
 | [split-hidden-from-status](split-hidden-from-status.md) | **Who found it.** The simulator, with the revived cut. |
 | [split-loses-settings](split-loses-settings.md) | **Who found it.** An independent model's review of the code. |
 | [split-suspicions](split-suspicions.md) | An independent model's review of the code and of this journal raised these. The trials were tests of the protocol, and were not kept. |

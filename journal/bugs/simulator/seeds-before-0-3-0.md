@@ -72,11 +72,11 @@ The audit found that copy, and the plan gave it back to the anchor, and not to s
 
 ## The last runs
 
-These ran on `7e26f421`, too late for any fix. **All that follows is open.**
+These ran on `7e26f421`, too late for any fix. **All that follows is open, but for the three disasters in the table.**
 
-Another 14,000 disasters made 20,000 in all, and ten of them failed. Seven were the lost node that keeps running. The other three fail in the same way without the change to the listing above, and are not traced.
+Another 14,000 disasters made 20,000 in all, and ten of them failed. Seven were the lost node that keeps running. The other three fail in the same way without the change to the listing above. They were traced later, and are fixed: [46002616](../recovery/handover-hides-intent.md), [46007378](../recovery/second-run-drops-commit.md) and [46013912](../recovery/new-voter-without-evidence.md).
 
-| disaster | what it said | what is known |
+| disaster | what it said | what was known then |
 |---|---|---|
 | 46002616 | `"{3}key-198" was acknowledged, and is gone unannounced` | A script over two shards committed 8 ms before three of five nodes were lost. Its anchor was rebuilt without the commit, and the other write was dropped and not listed. Running scripts at their anchors is new in this release, so it may be the cause. |
 | 46007378 | `"{1}key-86" is listed as [Pending, MaybeSentBefore], and present: false` | The listing was wrong. |
