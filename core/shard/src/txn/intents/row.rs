@@ -24,7 +24,7 @@ use super::{Intent, IntentRow, Work};
 use crate::mvcc::cache::Cache;
 
 const FLAT: [u8; 8] = [u8::MAX; 8];
-const SHARES_STRING: [u8; 8] = (u64::MAX - 1).to_le_bytes();
+const SHARES_STRING: [u8; 8] = (u64::MAX - 16).to_le_bytes();
 
 impl Intent {
     /// The head is written as serde would write an [`IntentRow`].
@@ -79,9 +79,14 @@ pub fn shares_string(row: &[u8]) -> bool {
     row.starts_with(&SHARES_STRING)
 }
 
+/// What follows that mark, if the row has it.
+fn unmarked(row: &[u8]) -> &[u8] {
+    row.strip_prefix(&SHARES_STRING).unwrap_or(row)
+}
+
 /// Reads either form.
 pub fn decode_row(row: &[u8]) -> Result<IntentRow, Malformed> {
-    let row = row.strip_prefix(&SHARES_STRING).unwrap_or(row);
+    let row = unmarked(row);
     let Some(mut rest) = row.strip_prefix(&FLAT) else { return codec::decode(row) };
     let mut intent: IntentRow = codec::take(&mut rest)?;
     intent.3 = StepsRef::check(rest)?.to_vec();
@@ -127,5 +132,9 @@ mod tests {
             assert_eq!(codec::encode(&decode_row(form).unwrap()), expected);
         }
         assert!(decode_row(&row[..row.len() - 1]).is_err());
+
+        let shared = [&b"\xef\xff\xff\xff\xff\xff\xff\xff"[..], &expected].concat();
+        assert_eq!(codec::encode(&decode_row(&shared).unwrap()), expected);
+        assert_eq!([&shared, &row, &expected].map(|it| shares_string(it)), [true, false, false]);
     }
 }
