@@ -211,7 +211,7 @@ impl Bench {
 
     fn flush(&mut self) {
         self.unlogged = self.log_room;
-        self.submit(0, DiskOp::Install { applied: self.applied() });
+        self.submit(0, DiskOp::Install { chunks: 0, applied: self.applied() });
         self.wait(1);
     }
 

@@ -300,9 +300,9 @@ impl Engine {
     /// The space that the engine will soon take, with no further writes: for its next flush, and for
     /// a while for its next compaction of level 0, which is the one kind that cannot be done in steps.
     /// What that has written already is not needed again.
-    pub fn space_needed(&self) -> u64 {
+    pub fn space_needed(&self) -> Result<u64, DiskError> {
         // Listing every table is too slow to do all the time.
-        let tables = self.space.is_scarce().then(|| self.db.live_files().ok()).flatten();
+        let tables = self.space.is_scarce().then(|| self.db.live_files()).transpose()?;
         let compaction = |family: Family| {
             let tables =
                 tables.iter().flatten().filter(|it| it.column_family_name == family.name());
@@ -320,7 +320,7 @@ impl Engine {
         };
         let compaction = Family::ALL.into_iter().map(compaction).max().unwrap_or(0);
         let begun = tables.map_or(0, |tables| self.passing_bytes(&tables));
-        self.unflushed() + compaction.saturating_sub(begun)
+        Ok(self.unflushed() + compaction.saturating_sub(begun))
     }
 
     /// The size of the tables that are not among the `live` ones. Compactions are writing those, or have

@@ -362,7 +362,7 @@ impl Disk {
             DiskOp::CloseSnapshot { snapshot } => Job::CloseSnapshot { snapshot },
             DiskOp::Wipe { applied } => Job::Wipe { applied },
             DiskOp::Ingest { chunk, rows } => Job::Ingest { chunk, rows },
-            DiskOp::Install { applied } => Job::Install { applied },
+            DiskOp::Install { chunks, applied } => Job::Install { chunks, applied },
             DiskOp::Drop => {
                 writes.push(log::Job::Drop(requester.group));
                 Job::Drop

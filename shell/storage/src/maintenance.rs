@@ -114,7 +114,7 @@ impl Maintenance<'_> {
 
     fn check(&mut self) -> Result<(), DiskError> {
         let Shared { space, directory, log, engine, .. } = self.shared;
-        space.set_engine_needs(engine.space_needed());
+        space.set_engine_needs(engine.space_needed()?);
         space.check();
         crate::sync_clock::reserve_hearsay(&self.shared.config.dir, space);
         crate::sync_clock::store_hearsay(self.shared);
@@ -144,7 +144,7 @@ impl Maintenance<'_> {
         // The requests take half a period, so that all are answered before the next purge.
         let span = MAX_TRIM_SPREAD.min(self.last_trim.elapsed() / 2);
         self.shared.notifier.notify(self.trims.drain(..).map(|(_, trim)| trim));
-        self.shared.space.set_engine_needs(self.shared.engine.space_needed());
+        self.shared.space.set_engine_needs(self.shared.engine.space_needed()?);
         self.shared.space.check();
         // This frees what was discarded after the last time of asking.
         self.shared.log.purge()?;

@@ -88,10 +88,11 @@ fn run_out_of_space(volume: &Path, free: u64, chunks: Vec<Vec<Row>>) {
     let (group, replica) = (GroupId(0), ReplicaId::new(NodeId(7), 1));
     let position = Position { term: 1, index: 1 };
     let applied = Applied { replica, position, membership: Membership::default() };
+    let install = DiskOp::Install { chunks: chunks.len() as u64, applied };
     let work = (1..)
         .zip(chunks)
         .map(|(chunk, rows)| DiskOp::Ingest { chunk, rows: SortedRows::from_iter(rows) });
-    let work = work.chain([DiskOp::Install { applied }]);
+    let work = work.chain([install]);
     disk.submit(work.map(|work| DiskRequest::Replica { group, replica, work }));
     // The flush fails, and is tried again several times.
     thread::sleep(Duration::from_secs(4));

@@ -229,6 +229,8 @@ pub struct Disk {
     pub fails_syncs: bool,
     /// Each shard has a bad block, which only a read of all its rows meets.
     pub has_bad_blocks: bool,
+    /// How many chunks of its present copy each group has stored.
+    ingested: BTreeMap<GroupId, u64>,
     /// A sync has failed, so the log answers nothing more until the disk is opened again.
     has_failed: bool,
 }
@@ -251,6 +253,7 @@ impl Disk {
             slowness: Default::default(),
             fails_syncs: false,
             has_bad_blocks: false,
+            ingested: BTreeMap::new(),
             has_failed: false,
         }
     }
@@ -505,6 +508,9 @@ impl Disk {
 
     fn write_engine(&mut self, group: GroupId, work: DiskOp) -> Option<DiskCompletion> {
         let engine = self.contents.engines.entry(group).or_default();
+        if matches!(work, DiskOp::Wipe { .. } | DiskOp::Drop) {
+            self.ingested.remove(&group);
+        }
         match work {
             DiskOp::Checkpoint { bodies, applied } => {
                 let index = applied.position.index;
@@ -517,10 +523,12 @@ impl Disk {
                 return Some(DiskCompletion::SnapshotOpened { snapshot, applied });
             }
             DiskOp::Ingest { chunk, rows } => {
+                *self.ingested.entry(group).or_default() += 1;
                 engine.write(Write::Ingest(rows.to_vec()));
                 return Some(DiskCompletion::Ingested { chunk });
             }
-            DiskOp::Install { applied } => {
+            DiskOp::Install { chunks, applied } => {
+                assert_eq!(self.ingested.remove(&group), Some(chunks), "a copy's chunks");
                 let index = applied.position.index;
                 engine.write(Write::Install(applied));
                 engine.flush();

@@ -115,8 +115,11 @@ pub enum DiskOp {
         /// The next rows of a Raft snapshot.
         rows: SortedRows,
     },
-    /// Engine: records `applied` and flushes at once. Answered by [`DiskCompletion::Installed`].
+    /// Engine: records `applied` and flushes at once. Answered by [`DiskCompletion::Installed`], or by
+    /// [`DiskEvent::Damaged`] unless the engine has stored exactly the copy's chunks.
     Install {
+        /// How many chunks were sent to the engine since the last `Wipe` or `Install`.
+        chunks: u64,
         /// The state that the ingested rows are in.
         applied: Applied,
     },
@@ -198,7 +201,8 @@ pub enum DiskEvent {
     Debt(crate::Debt),
     /// A checksum failed, or an entry's body was malformed. The request is never answered and never
     /// retried. For the owner of `group`, or for every worker if it is `None`, which means that the
-    /// disk can take no more writes.
+    /// disk can take no more writes. Once one of a group's writes has met damage, the engine makes none
+    /// of its later ones, until a `Wipe` or a `Drop`.
     Damaged {
         /// The group whose data is damaged, if the damage is confined to one.
         group: Option<GroupId>,

@@ -32,6 +32,8 @@ struct Download {
     after: Option<Blob>,
     /// How many chunks the engine has been given.
     chunks: u64,
+    /// How many of those were of abandoned snapshots.
+    earlier_chunks: u64,
     /// How many chunks the engine has taken.
     ingested: u64,
     /// When each chunk that is awaited was last asked for, and how many may be.
@@ -85,6 +87,7 @@ impl SnapshotReceiver {
             progressed_at: ctx.age,
             after: None,
             chunks,
+            earlier_chunks: chunks,
             ingested,
             requested_at: VecDeque::new(),
             window: 1,
@@ -146,7 +149,8 @@ impl SnapshotReceiver {
         ctx.ask_disk(DiskOp::Ingest { chunk: download.chunks, rows });
         if last {
             download.requested_at.clear();
-            ctx.ask_disk(DiskOp::Install { applied: download.applied.clone() });
+            let chunks = download.chunks - download.earlier_chunks;
+            ctx.ask_disk(DiskOp::Install { chunks, applied: download.applied.clone() });
         }
     }
 

@@ -22,6 +22,8 @@ pub struct Disk {
     pub engine: Engine,
     pub flushed: Engine,
     views: BTreeMap<u64, Rows>,
+    /// How many chunks have been stored since the last wipe.
+    ingested: u64,
     log_queue: VecDeque<DiskOp>,
     engine_queue: VecDeque<DiskOp>,
     pub log_stalled: bool,
@@ -139,13 +141,16 @@ impl Disk {
             }
             DiskOp::CloseSnapshot { snapshot } => drop(self.views.remove(&snapshot)),
             DiskOp::Wipe { applied } => {
+                self.ingested = 0;
                 self.engine = Engine { rows: Rows::new(), applied: Some(applied) }
             }
             DiskOp::Ingest { chunk, rows } => {
+                self.ingested += 1;
                 self.engine.rows.extend(rows.to_vec().into_iter().map(|row| (row.name, row.value)));
                 return Some(DiskCompletion::Ingested { chunk });
             }
-            DiskOp::Install { applied } => {
+            DiskOp::Install { chunks, applied } => {
+                assert_eq!(self.ingested, chunks, "a copy's chunks");
                 let index = self.engine.applied.insert(applied).position.index;
                 self.flushed = self.engine.clone();
                 return Some(DiskCompletion::Installed { index });

@@ -129,7 +129,7 @@ impl Engine {
         Ok(())
     }
 
-    /// For a caller that is not the group's replica. That hears of any damage at its next checkpoint.
+    /// For a caller that is not the group's replica. That hears of any damage at its next job.
     pub(super) fn spill_if_sound(&self, group: GroupId) -> Result<(), DiskError> {
         match self.spill(group) {
             // mutant: chunk_damage_confined

@@ -221,7 +221,7 @@ impl Reclaimer<'_> {
         blob_files: u64,
     ) -> Result<(), Failure> {
         let Engine { db, space, .. } = self.engine;
-        let tables = db.live_files().unwrap_or_default().into_iter();
+        let tables = db.live_files().map_err(DiskError::from)?.into_iter();
         let tables = tables.filter(|table| table.column_family_name == family.name());
         let mut starts: Vec<_> = tables.filter_map(|table| table.start_key).collect();
         starts.retain(|key| start < &key[..] && &key[..] < end);

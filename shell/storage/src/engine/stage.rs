@@ -70,8 +70,9 @@ pub struct Stage {
     chunks_to_read: AtomicUsize,
     /// For the group's packed receipts.
     pub packed_bound: ReceiptBound,
-    /// Why the stage cannot be spilled, if it cannot. Its runs then stay, so that reads are still right.
-    damage: Mutex<Option<DiskError>>,
+    /// Why one of the group's writes has failed, if one has. No later one is made until its rows are
+    /// deleted. The runs stay, so that reads are still right.
+    damage: Mutex<Option<String>>,
 }
 
 impl Stages {
@@ -217,7 +218,7 @@ impl Stages {
             let runs = stage.sorted().clone();
             write(&runs, applied).inspect_err(|error| {
                 if let DiskError::Confined(_) = error {
-                    *stage.damage.lock().expect("not poisoned") = Some(error.clone());
+                    stage.mark_damaged(error);
                 }
             })?;
             self.replace(stage, Runs::default());
@@ -246,9 +247,15 @@ impl Stages {
 }
 
 impl Stage {
-    /// Fails once a spill has met damage.
+    /// Fails once one of the group's writes has.
     pub fn check(&self) -> Result<(), DiskError> {
-        self.damage.lock().expect("not poisoned").clone().map_or(Ok(()), Err)
+        let damage = self.damage.lock().expect("not poisoned").clone();
+        damage.map_or(Ok(()), |detail| Err(DiskError::Confined(detail)))
+    }
+
+    /// The first error is kept, since the later ones are its consequences.
+    pub fn mark_damaged(&self, error: &DiskError) {
+        self.damage.lock().expect("not poisoned").get_or_insert_with(|| error.to_string());
     }
 
     /// As [`Stages::runs`], for a worker, which must not wait.

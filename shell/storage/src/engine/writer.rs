@@ -25,7 +25,7 @@ pub(crate) enum Job {
     CloseSnapshot { snapshot: u64 },
     Wipe { applied: Applied },
     Ingest { chunk: u64, rows: SortedRows },
-    Install { applied: Applied },
+    Install { chunks: u64, applied: Applied },
     Drop,
 }
 
@@ -46,8 +46,10 @@ struct Writer<'a> {
     maintenance_tasks: &'a Sender<MaintenanceTask>,
     chunks: Sender<Chunk<'a>>,
     views: HashMap<(GroupId, u64), Arc<Snapshot<'a>>>,
-    /// Groups that lost a checkpoint. No later one may be applied over the hole.
-    broken: HashSet<GroupId>,
+    /// How many chunks of its present copy each group has stored.
+    ingested: HashMap<GroupId, u64>,
+    /// The groups whose replicas have been told that they are [damaged](super::stage::Stage::check).
+    reported: HashSet<GroupId>,
     events: Vec<DiskEvent>,
 }
 
@@ -60,8 +62,9 @@ pub(crate) fn write(
         let (chunks, chunk_queue) = unbounded();
         let copier = thread::Builder::new().name("disk-copier".into());
         copier.spawn_scoped(scope, move || copy(shared, &chunk_queue)).expect("a thread starts");
-        let (views, broken, events) = Default::default();
-        let mut writer = Writer { shared, maintenance_tasks, chunks, views, broken, events };
+        let (views, ingested, reported, events) = Default::default();
+        let mut writer =
+            Writer { shared, maintenance_tasks, chunks, views, ingested, reported, events };
         for first in jobs {
             for (requester, job) in
                 std::iter::once(first).chain(jobs.try_iter()).take(JOBS_PER_BATCH)
@@ -102,8 +105,12 @@ impl Writer<'_> {
             }
             _ => None,
         };
+        // Nothing may be built on rows that lack a write, or be taken from them.
+        // mutant: damaged_group_takes_no_job
+        if !matches!(job, Job::Wipe { .. } | Job::Drop | Job::CloseSnapshot { .. }) {
+            engine.stages.of(group).check()?;
+        }
         match job {
-            Job::Checkpoint { .. } if self.broken.contains(&group) => {}
             Job::Checkpoint { bodies, applied } => {
                 let stored = DiskCompletion::Stored { index: applied.position.index };
                 match engine.checkpoint(group, &bodies, applied)? {
@@ -127,9 +134,16 @@ impl Writer<'_> {
             Job::Wipe { applied } => self.clear(group, Some(&applied))?,
             Job::Ingest { chunk, rows } => {
                 engine.put_sorted(group, rows.iter().map(|(name, it)| (name, Some(it))), None)?;
+                *self.ingested.entry(group).or_default() += 1;
                 self.events.push(requester.answer(DiskCompletion::Ingested { chunk }));
             }
-            Job::Install { applied } => {
+            Job::Install { chunks, applied } => {
+                let stored = self.ingested.remove(&group).unwrap_or(0);
+                // mutant: install_counts_chunks
+                if stored != chunks {
+                    let detail = format!("a copy has {stored} of its {chunks} chunks");
+                    return Err(DiskError::Confined(detail));
+                }
                 engine.put(group, &[], Some(&applied))?;
                 // Earlier answers go first, since the maintenance gives this one.
                 self.shared.notifier.notify(self.events.drain(..));
@@ -147,8 +161,10 @@ impl Writer<'_> {
     }
 
     fn give_up(&mut self, group: GroupId, damage: DiskError) {
-        self.broken.insert(group);
-        self.events.push(damage.into_event(group));
+        self.shared.engine.stages.of(group).mark_damaged(&damage);
+        if self.reported.insert(group) {
+            self.events.push(damage.into_event(group));
+        }
     }
 
     fn read_view(&self, requester: Requester, snapshot: u64, wanted: Wanted) {
@@ -158,7 +174,8 @@ impl Writer<'_> {
     }
 
     fn clear(&mut self, group: GroupId, applied: Option<&Applied>) -> Result<(), DiskError> {
-        self.broken.remove(&group);
+        self.ingested.remove(&group);
+        self.reported.remove(&group);
         self.shared.engine.clear(group, applied)
     }
 }

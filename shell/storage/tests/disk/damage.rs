@@ -220,7 +220,7 @@ fn grow(dir: &Path, term: u64, indexes: std::ops::RangeInclusive<u64>, size: usi
     for index in indexes.clone() {
         harness.append(1, Discard::Nothing, vec![entry(term, index, size)]);
     }
-    harness.ask(1, DiskOp::Install { applied: applied(*indexes.end()) });
+    harness.ask(1, DiskOp::Install { chunks: 0, applied: applied(*indexes.end()) });
 }
 
 #[test]
@@ -371,7 +371,7 @@ fn a_half_that_is_missing_foreign_or_old_is_damage() {
         copy(now.path(), before.path()).unwrap();
         let mut harness = Harness::open(now.path());
         harness.append(1, Discard::Nothing, vec![entry(1, index, 40)]);
-        harness.ask(1, DiskOp::Install { applied: applied(index) });
+        harness.ask(1, DiskOp::Install { chunks: 0, applied: applied(index) });
         harness.append(1, Discard::Through(index), vec![]);
     }
     for half in ["log", "engine"] {
@@ -394,7 +394,7 @@ fn with_a_flushed_row() -> TempDir {
     let mut harness = Harness::open(dir.path());
     harness.append(1, Discard::Nothing, vec![entry(1, 1, 40)]);
     harness.checkpoint(1, 1, vec![body([Change::Put { row: b"coins", value: b"70" }])]);
-    harness.ask(1, DiskOp::Install { applied: applied(1) });
+    harness.ask(1, DiskOp::Install { chunks: 0, applied: applied(1) });
     harness.append(1, Discard::Through(1), vec![entry(1, 2, 40)]);
     drop(harness);
     dir

@@ -329,7 +329,7 @@ fn a_crash_goes_back_to_a_whole_checkpoint_and_only_that_is_called_flushed() {
     let mut harness = Harness::open(dir.path());
     harness.append(1, Discard::Nothing, vec![]);
     harness.checkpoint(1, 1, vec![body([put(b"\0intent", b"1"), put(b"coins", b"5")])]);
-    harness.ask(1, DiskOp::Install { applied: applied(1) });
+    harness.ask(1, DiskOp::Install { chunks: 0, applied: applied(1) });
     harness.checkpoint(
         1,
         2,
@@ -365,7 +365,7 @@ fn a_snapshot_is_frozen_and_replaces_everything_where_it_is_installed() {
         target.checkpoint(group, 1, vec![body([put(b"\0old", b""), put(b"\xffold", b"")])]);
     }
     target.tell(MAP, DiskOp::Wipe { applied: applied(0) });
-    let mut after = None;
+    let (mut after, mut chunks) = (None, 0);
     loop {
         let read = DiskOp::ReadSnapshot { snapshot: 1, after: after.clone(), max_bytes: 4000 };
         let DiskCompletion::SnapshotRead { rows, last, .. } = source.ask(MAP, read) else {
@@ -374,11 +374,12 @@ fn a_snapshot_is_frozen_and_replaces_everything_where_it_is_installed() {
         assert!(rows.iter().map(|(_, value)| value.len()).sum::<usize>() < 6000);
         after = rows.last_after(after.as_ref()).unwrap();
         target.ask(MAP, DiskOp::Ingest { chunk: 0, rows });
+        chunks += 1;
         if last {
             break;
         }
     }
-    target.ask(MAP, DiskOp::Install { applied: frozen.unwrap() });
+    target.ask(MAP, DiskOp::Install { chunks, applied: frozen.unwrap() });
 
     let image = target.crash_image();
     let mut restarted = Harness::open(image.path());

@@ -100,6 +100,12 @@ impl Harness {
         }
     }
 
+    /// Lets the disk finish all that is queued, and returns the events that have not been taken.
+    pub fn close(self) -> Vec<DiskEvent> {
+        drop(self.disk);
+        self.events.try_iter().map(|(_, event)| event).collect()
+    }
+
     pub fn tell(&self, group: u16, work: DiskOp) {
         self.disk.submit([DiskRequest::Replica {
             group: GroupId(group),

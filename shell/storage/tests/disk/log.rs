@@ -167,7 +167,7 @@ fn the_log_stays_within_its_budget_and_every_crash_finds_what_was_promised() {
         harness.checkpoint(group as u16, last[group], vec![]);
         // As a real replica's are, our writes are paced by the disk's flushes.
         if round % 8 == 7 {
-            harness.ask(0, DiskOp::Install { applied: applied(last[0]) });
+            harness.ask(0, DiskOp::Install { chunks: 0, applied: applied(last[0]) });
         }
         for event in std::mem::take(&mut harness.unasked) {
             let DiskEvent::Replica { group: GroupId(group), done, .. } = event else { continue };
@@ -206,7 +206,7 @@ fn a_replica_that_holds_its_entries_back_is_told_when_it_no_longer_may() {
         harness.append(0, Discard::Nothing, vec![entry(1, index, 32 << 10)]);
         harness.checkpoint(0, index, vec![]);
         // This waits for the thread that decides, which so sees the log as it grows.
-        harness.ask(0, DiskOp::Install { applied: applied(index) });
+        harness.ask(0, DiskOp::Install { chunks: 0, applied: applied(index) });
         for event in std::mem::take(&mut harness.unasked) {
             if let DiskEvent::Replica { done: DiskCompletion::Trim { pressure, .. }, .. } = event {
                 pressures.push(pressure);

@@ -3,6 +3,7 @@
 mod damage;
 mod engine;
 mod evidence;
+mod failed_writes;
 mod harness;
 mod log;
 mod reclaim;

@@ -33,7 +33,7 @@ fn fill(harness: &mut Harness, value_bytes: u64) -> u64 {
         let puts = names.iter().map(|row| Change::Put { row, value: &value });
         harness.ask(0, DiskOp::Checkpoint { bodies: vec![body(puts)], applied: applied(index) });
     }
-    harness.ask(0, DiskOp::Install { applied: applied(50) });
+    harness.ask(0, DiskOp::Install { chunks: 0, applied: applied(50) });
     assert!(harness.disk.usage().engine_bytes >= STORED);
     rows
 }
@@ -84,7 +84,7 @@ fn change(harness: &mut Harness, names: impl Iterator<Item = Vec<u8>>, value: Op
 }
 
 fn flush(harness: &mut Harness) {
-    harness.ask(0, DiskOp::Install { applied: applied(60) });
+    harness.ask(0, DiskOp::Install { chunks: 0, applied: applied(60) });
 }
 
 #[test]
@@ -222,7 +222,7 @@ fn overwritten_large_values_give_their_space_back_with_no_change_of_options() {
             let (bodies, applied) = (vec![body(puts)], applied(index));
             harness.ask(0, DiskOp::Checkpoint { bodies, applied });
         }
-        harness.ask(0, DiskOp::Install { applied: applied(100 * round + 99) });
+        harness.ask(0, DiskOp::Install { chunks: 0, applied: applied(100 * round + 99) });
     }
     await_size(&harness, 5 * STORED);
     assert_eq!(options_files(dir.path()), options);

@@ -142,7 +142,7 @@ fn damage_that_a_compaction_has_met_first_stops_the_whole_disk() {
     // A second table of the ledger sets off a compaction. So few rows are otherwise only staged.
     let bodies = || vec![body([Change::Put { row: FAMILIES[0], value: b"" }])];
     harness.checkpoint(0, 2, bodies());
-    let mut result = harness.try_ask(0, DiskOp::Install { applied: applied(3) });
+    let mut result = harness.try_ask(0, DiskOp::Install { chunks: 0, applied: applied(3) });
     for index in 4..1200 {
         std::thread::sleep(Duration::from_millis(50));
         let checkpoint = DiskOp::Checkpoint { bodies: bodies(), applied: applied(index) };
@@ -203,7 +203,7 @@ fn files_that_come_and_go_during_a_pass_are_not_taken_for_damage() {
     let mut index = 2;
     while harness.disk.usage().scrub_passes < 5 {
         harness.checkpoint(0, index, vec![body([Change::Put { row: FAMILIES[0], value: b"" }])]);
-        harness.ask(0, DiskOp::Install { applied: applied(index + 1) });
+        harness.ask(0, DiskOp::Install { chunks: 0, applied: applied(index + 1) });
         index += 2;
     }
     assert_eq!(harness.disk.usage().scrub_errors, 0);

@@ -45,7 +45,7 @@ fn changes(kind: &[u8], numbers: std::ops::Range<u64>, value: Option<&[u8]>) -> 
 }
 
 fn flush(harness: &mut Harness, group: u16) {
-    harness.ask(group, DiskOp::Install { applied: applied(1) });
+    harness.ask(group, DiskOp::Install { chunks: 0, applied: applied(1) });
 }
 
 /// Stores the rows with these numbers, and returns the one blob file that they make.
@@ -137,14 +137,15 @@ fn rows_of(model: &Model) -> Vec<Row> {
 /// Copies a group's open snapshot to another group, as Raft does.
 fn copy_snapshot(harness: &mut Harness, from: u16, to: u16, max_bytes: usize) {
     harness.tell(to, DiskOp::Wipe { applied: applied(0) });
-    let (mut after, mut is_done) = (None, false);
+    let (mut after, mut is_done, mut chunks) = (None, false, 0);
     while !is_done {
         let read = harness.ask(from, DiskOp::ReadSnapshot { snapshot: 1, after, max_bytes });
         let DiskCompletion::SnapshotRead { rows, last, .. } = read else { panic!("{read:?}") };
         (after, is_done) = (rows.last_after(None).unwrap(), last);
         harness.ask(to, DiskOp::Ingest { chunk: 0, rows });
+        chunks += 1;
     }
-    flush(harness, to);
+    harness.ask(to, DiskOp::Install { chunks, applied: applied(1) });
 }
 
 #[test]

@@ -375,3 +375,21 @@ fn a_whole_leaf_and_the_stage_are_read_at_one_moment() {
         is_done.set(()).unwrap();
     });
 }
+
+#[test]
+fn a_leaf_that_cannot_be_divided_to_its_end_is_left_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let (engine, mut fields) = (open(dir.path()), Vec::new());
+    (0..400_u16).for_each(|it| packed::put((&it.to_be_bytes(), Some(&[7; 100])), &mut fields));
+    let keys = [1, 2].map(|key| whole(GROUP, &head(key)).into_boxed_slice());
+    let (leaves, bounds) = (engine.family(Family::Leaves), engine.family(Family::Bounds));
+    engine.db.put_cf(leaves, &keys[0], &fields[..fields.len() - 1]).unwrap();
+    engine.db.put_cf(leaves, &keys[1], &fields).unwrap();
+    keys.iter().for_each(|key| engine.untidy.add(key));
+    while let Some((group, keys)) = engine.untidy.first() {
+        engine.tidy(group, &keys).unwrap();
+    }
+    let rows = engine.db.iterator_cf(bounds, rocksdb::IteratorMode::Start);
+    let divided: Vec<_> = rows.map(|it| split_key(&it.unwrap().0).unwrap().0.to_vec()).collect();
+    assert!(divided.len() > 1 && divided.iter().all(|it| *it == head(2)), "{divided:?}");
+}

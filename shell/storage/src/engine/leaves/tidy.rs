@@ -133,7 +133,7 @@ impl Engine {
         Ok(size)
     }
 
-    /// Deals with the first of these leaves. A read that fails is left for a reader to report.
+    /// Deals with the first of these leaves. One that fails is left as it is, for a reader to report.
     pub(in crate::engine) fn tidy(
         &self,
         group: GroupId,
@@ -145,12 +145,17 @@ impl Engine {
             let has_loose = !matches!(self.frontier(group), Ok(None));
             let (mut done, mut finals) = (0, Vec::new());
             while done < keys.len() && leaves.batch.size_in_bytes() < STEP_BYTES {
-                finals.extend(leaves.tidy(&keys[done], has_loose).ok().flatten());
+                // The batch may have half of that leaf's division. The leaves before it stay reported.
+                // mutant: failed_tidying_writes_nothing
+                let Ok(last) = leaves.tidy(&keys[done], has_loose) else {
+                    return Ok((WriteBatch::default(), (done..done + 1, Vec::new())));
+                };
+                finals.extend(last);
                 done += 1;
             }
-            Ok((batch, (done, finals)))
+            Ok((batch, (0..done, finals)))
         })?;
-        self.untidy.remove(&keys[..done]);
+        self.untidy.remove(&keys[done]);
         finals.iter().for_each(|key| self.untidy.add(key));
         Ok(())
     }
