@@ -447,7 +447,9 @@ impl Replica {
         let now = ctx.router.now();
         self.leader_state.note_voters(self.raft.reach_of_voters(), now);
         if let Some(leader) = self.leader_state.leader_mut() {
-            leader.refuse_writes(self.raft.is_full());
+            let is_full = self.raft.is_full();
+            leader.refuse_writes(is_full);
+            leader.hold_deletes(is_full && self.raft.is_reclaiming());
             leader.note_reserve(match self.raft.has_spare_reserve() {
                 Some(true) => shard::Reserve::Spare,
                 Some(false) => shard::Reserve::Short,

@@ -71,6 +71,7 @@ pub(crate) struct ReplicaSet {
     is_run_unrecorded: bool,
     disk_full: bool,
     has_spare_reserve: bool,
+    is_reclaiming: bool,
     has_log_backlog: bool,
     disk_usage: Arc<DiskUsage>,
     slow_nodes: Vec<NodeId>,
@@ -119,6 +120,7 @@ impl ReplicaSet {
             is_run_unrecorded: false,
             disk_full: false,
             has_spare_reserve: false,
+            is_reclaiming: false,
             has_log_backlog: false,
             disk_usage: Arc::default(),
             slow_nodes: Vec::new(),
@@ -478,6 +480,7 @@ impl ReplicaSet {
         };
         raft.set_disk_full(self.disk_full);
         raft.set_spare_reserve(self.has_spare_reserve);
+        raft.set_reclaiming(self.is_reclaiming);
         raft.set_log_backlog(self.has_log_backlog);
         raft.set_stored_bytes(self.disk_usage.size_of(wanted.group));
         raft.set_shortfall(self.disk_usage.shortfall);
@@ -561,6 +564,11 @@ impl ReplicaSet {
     pub fn set_disk_full(&mut self, full: bool) {
         self.disk_full = full;
         self.touch_all().for_each(|replica| replica.raft.set_disk_full(full));
+    }
+
+    pub fn set_reclaiming(&mut self, is_reclaiming: bool) {
+        self.is_reclaiming = is_reclaiming;
+        self.touch_all().for_each(|replica| replica.raft.set_reclaiming(is_reclaiming));
     }
 
     pub fn set_spare_reserve(&mut self, spare: bool) {

@@ -4,6 +4,10 @@
 //! most of that is unused, so disks that fill together stay in step and all get the deletes that
 //! cure them. Beyond that, a replica takes entries only if its group cannot commit without it.
 //!
+//! Deletes take space before they free any. So a disk that has logged as many as it can afford says that it is
+//! *reclaiming*, and its leader holds further ones back. A leader waits only so long for a follower that it
+//! can do without, and then leaves that one behind.
+//!
 //! A replica that has been left behind never sees later deletes, so it could stay full for ever.
 //! Instead it replaces its rows with a snapshot, once the leader's rows are smaller than its own.
 //! The copy may use the spare part of the reserve and no more, so the replica keeps its rows unless
@@ -24,6 +28,8 @@ pub(crate) struct DiskSpace {
     pub is_full: bool,
     /// Most of the reserve is unused.
     pub has_spare_reserve: bool,
+    /// It should be given no more deletes until it has freed what earlier ones deleted.
+    pub is_reclaiming: bool,
     /// The bytes that the disk must gain for that to be so. It is measured only now and then.
     pub shortfall: u64,
     /// About how many bytes this replica's rows take.
@@ -38,6 +44,7 @@ impl DiskSpace {
     /// What a follower says of its full disk.
     pub fn health_if_full(&self) -> Health {
         match self.has_spare_reserve {
+            _ if self.is_reclaiming => Health::Reclaiming,
             true => Health::FullWithReserve,
             false => Health::Full,
         }
@@ -79,6 +86,23 @@ pub(crate) fn needs_short_follower(ctx: &Context, leadership: &Leadership) -> bo
     needs_follower(ctx, leadership, |peer| peer.health == Health::Full && !peer.has_spare_reserve)
 }
 
+/// Whether deletes must wait for a follower's disk.
+#[cold]
+pub(crate) fn awaits_reclaiming_follower(ctx: &Context, leadership: &Leadership) -> bool {
+    let is_worth_waiting_for = |peer: &Peer| {
+        let is_recent = |since| ctx.age - since <= ctx.tuning.catch_up_timeout;
+        peer.caught_up && peer.reclaiming_since.is_some_and(is_recent)
+    };
+    leadership.peers.iter().any(is_worth_waiting_for)
+        || needs_follower(ctx, leadership, |peer| peer.reclaiming_since.is_some())
+}
+
+/// Whether deletes go on although this follower is reclaiming, so that it must not spend its reserve on them.
+fn is_passed_by_deletes(ctx: &Context, leadership: &Leadership, follower: ReplicaId) -> bool {
+    leadership.peer(follower).is_some_and(|peer| peer.reclaiming_since.is_some())
+        && !awaits_reclaiming_follower(ctx, leadership)
+}
+
 #[inline]
 fn needs_follower(ctx: &Context, leadership: &Leadership, is_full: impl Fn(&Peer) -> bool) -> bool {
     leadership.peers.iter().any(|peer| is_full(peer) && peer.is_responsive)
@@ -101,7 +125,7 @@ fn is_quorum_without(
     quorum::is_quorum(&ctx.membership, |id| !leadership.peer(id).is_some_and(is_useless))
 }
 
-/// Whether the follower lags, and a quorum commits without it. A follower whose log has stopped
+/// Whether the follower lags or is about to, and a quorum commits without it. A follower whose log has stopped
 /// looks up to date for as long as nothing commits, so that is checked too.
 pub(crate) fn can_leave_behind(
     ctx: &Context,
@@ -114,5 +138,7 @@ pub(crate) fn can_leave_behind(
             peer.caught_up || peer.is_responsive && progress.matched >= ctx.committed()
         })
     };
-    !leadership.is_stalled() && !is_current(follower) && ctx.is_quorum_with(is_current)
+    !leadership.is_stalled()
+        && (!is_current(follower) || is_passed_by_deletes(ctx, leadership, follower))
+        && ctx.is_quorum_with(|id| id != follower && is_current(id))
 }

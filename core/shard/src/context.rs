@@ -23,6 +23,8 @@ pub struct Context<'a> {
     /// Only the commit protocol can begin or end one.
     pub intents: &'a mut Intents,
     pub disk_is_full: bool,
+    /// The full disks have yet to free what was deleted, so nothing more may be.
+    pub is_reclaiming: bool,
 }
 
 /// Borrows only a leader's [`Context`], so that one of its parts can be borrowed beside that.
@@ -35,6 +37,7 @@ macro_rules! context {
             txn_records: &mut $leader.txn_records,
             intents: &mut $leader.intents,
             disk_is_full: $leader.disk_is_full,
+            is_reclaiming: $leader.full_disk_allowance.is_reclaiming,
         }
     };
 }

@@ -504,6 +504,13 @@ impl Leader {
     #[inline]
     pub fn refuse_writes(&mut self, disk_is_full: bool) {
         self.disk_is_full = disk_is_full;
+        self.outbox.saves_space = disk_is_full;
+    }
+
+    /// While those disks have yet to free what was deleted, no more is. Reads and resolves go on.
+    #[inline]
+    pub fn hold_deletes(&mut self, is_reclaiming: bool) {
+        self.full_disk_allowance.is_reclaiming = is_reclaiming;
     }
 
     /// Says how much room those disks have left for deletes and lifetimes.

@@ -415,6 +415,9 @@ pub(crate) mod disk_reserve {
     pub const BYTES_A_SECOND: u32 = RECEIPT_BYTES as u32;
     /// It holds what it gains in this long: 10,000 receipts, each of which can be for a thousand deletes.
     pub const BURST: Duration = Duration::from_secs(10_000);
+    /// A full shard's entry takes no further request once those in it may log this much. So little is on its
+    /// way when a disk says that it is reclaiming.
+    pub const ENTRY_BYTES: usize = 64 << 10;
     /// The time that the sweep takes over each small key. It holds on any full disk, since an unpaced sweep
     /// can spend a small reserve before the leader hears that it is short.
     pub const SWEEP_STEP: Duration = Duration::from_millis(2);
@@ -647,8 +650,9 @@ pub(crate) mod overlay {
     use tallyport_model::Threshold;
 
     /// A change that deletes a range slows the engine's reads a little, so it must spare the log this much,
-    /// and is never made for an ordinary key.
+    /// and is made for an ordinary key only on full disks.
     pub const EMPTIED_BYTES: Threshold = Threshold::new(64 << 10, 40);
+    pub const EMPTIED_BYTES_IF_FULL: Threshold = Threshold::new(1 << 10, 10);
     pub const LONG_KEY_BYTES: Threshold = Threshold::new(256, 1);
     /// A hash with more fields than this is deleted without a removal for each.
     pub const MAX_REMOVED_AT_ONCE: u64 = 1024;

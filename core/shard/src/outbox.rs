@@ -47,6 +47,8 @@ pub struct Outbox {
     scratch: Vec<u8>,
     /// The size of the large replies, made since the last batch, that the open one does not hold.
     pub reply_bytes: usize,
+    /// The disks are full, so a change is logged in its shortest form, though that slows the engine.
+    pub saves_space: bool,
     /// Whether somebody outside is waiting for the open batch.
     urgent: bool,
     /// The last batch of earlier leaders that a standby followed. Ours are counted on from it.

@@ -397,6 +397,13 @@ pub(crate) mod space {
     pub const CHECK_DIVISOR: u64 = 32;
     /// Space is scarce below this many times the reserve.
     pub const SCARCE_RESERVES: u64 = 8;
+    /// A byte that is logged may take so many at once: in the log, in a table and in a compaction's output.
+    pub const COPIES: u64 = 3;
+    /// Once a full disk has used this fraction of its reserve, it logs only this fraction of what is left
+    /// before it frees what has been deleted.
+    pub const WINDOW_DIVISOR: u64 = 4;
+    /// But it may always log this fraction of the reserve.
+    pub const LEAST_WINDOW_DIVISOR: u64 = 64;
 }
 
 /// For `sync_clock.rs`.

@@ -4,13 +4,15 @@
 //! Part of the reserve is held as a ballast file, which no other program can take. It is deleted
 //! when space runs out. If even that is not enough, writers wait for room and nothing is lost.
 
+mod unreclaimed;
+
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread,
@@ -19,6 +21,7 @@ use std::{
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use tallyport_model::disk::DiskEvent;
 
+use self::unreclaimed::Unreclaimed;
 use crate::{
     Config,
     layout::BALLAST,
@@ -48,6 +51,9 @@ pub(crate) struct Space {
     waiting: AtomicU64,
     /// Locked while space is measured and a change is announced, so that workers hear the latest.
     level: Mutex<Level>,
+    unreclaimed: Mutex<Unreclaimed>,
+    /// What workers were last told. It changes only while `level` is locked.
+    is_reclaiming: AtomicBool,
     stopping: AtomicBool,
     notifier: Arc<Notifier>,
 }
@@ -70,6 +76,8 @@ impl Space {
             written_since_check: 0.into(),
             waiting: 0.into(),
             level: Mutex::new(Level::Ample),
+            unreclaimed: Mutex::default(),
+            is_reclaiming: AtomicBool::new(false),
             stopping: AtomicBool::new(false),
             notifier,
         }
@@ -111,6 +119,29 @@ impl Space {
 
     pub fn set_engine_needs(&self, bytes: u64) {
         self.engine_needs.store(bytes, Relaxed);
+        self.unreclaimed().note_measured();
+    }
+
+    pub fn note_logged(&self, bytes: u64) {
+        self.unreclaimed().logged += bytes;
+        self.note_written(bytes);
+    }
+
+    /// How many bytes have been logged since the disk was opened.
+    pub fn logged(&self) -> u64 {
+        self.unreclaimed().logged
+    }
+
+    /// All that was deleted when so much had been [logged](Space::logged) has been freed.
+    pub fn note_reclaimed(&self, logged: u64) {
+        self.unreclaimed().note_reclaimed(logged);
+        if self.is_reclaiming.load(Relaxed) {
+            self.check();
+        }
+    }
+
+    fn unreclaimed(&self) -> MutexGuard<'_, Unreclaimed> {
+        self.unreclaimed.lock().expect("not poisoned")
     }
 
     pub fn note_written(&self, bytes: u64) {
@@ -133,6 +164,9 @@ impl Space {
             _ if usable >= self.ample_from() => Level::Ample,
             _ => Level::Full,
         };
+        if new_level == Level::Ample {
+            self.unreclaimed().note_reclaimed(u64::MAX);
+        }
         if new_level != Level::Ample && free < self.reserve / 2 && self.drop_ballast() {
             free += ballast;
         }
@@ -205,6 +239,10 @@ impl Space {
         let (spare, full) = (new == Level::Full, new != Level::Ample);
         let reserve = (spare != (old == Level::Full)).then_some(DiskEvent::Reserve { spare });
         let space = (full != (old != Level::Ample)).then_some(DiskEvent::Space { full });
-        self.notifier.notify(reserve.into_iter().chain(space));
+        let is_behind =
+            full && self.unreclaimed().is_too_much(self.usable.load(Relaxed), self.reserve);
+        let has_changed = self.is_reclaiming.swap(is_behind, Relaxed) != is_behind;
+        let reclaiming = has_changed.then_some(DiskEvent::Reclaiming { is_behind });
+        self.notifier.notify([reserve, space, reclaiming].into_iter().flatten());
     }
 }

@@ -15,15 +15,16 @@ use std::{
 use libtest_mimic::{Arguments, Trial};
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
-    disk::{Applied, DiskCompletion, DiskEvent, DiskOp, DiskRequest, Membership, Position},
-    rows::{Row, SortedRows},
+    disk::*,
+    rows::{Change, Changes, Row, SortedRows},
 };
 use tallyport_storage::{Config, Disk};
 
 const VOLUME: &str = "TALLYPORT_TEST_VOLUME";
 
 type Test = (&'static str, fn(&Path));
-const TESTS: [Test; 2] = [
+const TESTS: [Test; 3] = [
+    ("deletes_wait_until_a_full_disk_has_really_freed_the_earlier_ones", delete_behind_a_view),
     ("an_engine_that_ran_out_of_space_resumes_when_there_is_some", fail_a_flush),
     ("a_write_that_waited_for_a_flush_which_failed_does_not_stop_the_engine", fail_a_slow_flush),
 ];
@@ -108,4 +109,60 @@ fn run_out_of_space(volume: &Path, free: u64, chunks: Vec<Vec<Row>>) {
         std::mem::forget(disk);
         panic!("the engine never resumed");
     }
+}
+
+/// A disk that has 12 MiB of its reserve of 25 logs 4 MiB of deletes, while a view keeps their rows alive.
+fn delete_behind_a_view(volume: &Path) {
+    let (sender, events) = mpsc::channel();
+    let deliver = move |_, batch: Vec<_>| batch.into_iter().for_each(|it| drop(sender.send(it)));
+    let (disk, _) = Disk::open(&Config::new(volume.join("node"), 32 << 20, 1), deliver).unwrap();
+    let mut junk = File::create(volume.join("junk")).unwrap();
+    while junk.write_all(&[0; 4096]).is_ok() {}
+    junk.set_len(junk.metadata().unwrap().len() - (12 << 20)).unwrap();
+    let next = |seconds| events.recv_timeout(Duration::from_secs(seconds)).ok();
+    while !matches!(next(40).expect("it is full"), DiskEvent::Space { full: true }) {}
+
+    let (group, replica) = (GroupId(0), ReplicaId::new(NodeId(7), 1));
+    let tell = |work| disk.submit([DiskRequest::Replica { group, replica, work }]);
+    let (position, mut changes) = (Position { term: 1, index: 1 }, Changes::default());
+    let applied = Applied { replica, position, membership: Membership::default() };
+    changes.push(Change::Put { row: b"\x01sword", value: b"1" });
+    tell(DiskOp::Checkpoint { bodies: vec![changes.take()], applied: applied.clone() });
+    tell(DiskOp::OpenSnapshot { snapshot: 1 });
+    changes.push(Change::Delete { row: b"\x01sword" });
+    tell(DiskOp::Checkpoint { bodies: vec![changes.take()], applied });
+    tell(DiskOp::OpenSnapshot { snapshot: 2 });
+    let is_opened = |done| matches!(done, DiskCompletion::SnapshotOpened { snapshot: 2, .. });
+    while !matches!(next(40).unwrap(), DiskEvent::Replica { done, .. } if is_opened(done.clone())) {
+    }
+    let (terms, initial_voters, verification) = Default::default();
+    let record = ReplicaRecord {
+        replica,
+        term: 1,
+        vote: None,
+        commit: 0,
+        terms,
+        initial_voters,
+        verification,
+    };
+    let body = std::iter::repeat_with(|| fastrand::u8(..)).take(4 << 20).collect();
+    let (record, entries) =
+        (Some(record.into()), vec![Entry { position, kind: EntryKind::Rows, body }]);
+    tell(DiskOp::Append(Append {
+        write: 1,
+        discard: Discard::Nothing,
+        record,
+        commit: 0,
+        entries,
+    }));
+
+    let is_behind = |seconds| {
+        std::iter::from_fn(|| next(seconds)).find_map(|event| match event {
+            DiskEvent::Reclaiming { is_behind } => Some(is_behind),
+            _ => None,
+        })
+    };
+    assert_eq!([is_behind(40), is_behind(4)], [Some(true), None]);
+    tell(DiskOp::CloseSnapshot { snapshot: 1 });
+    assert_eq!(is_behind(40), Some(false));
 }

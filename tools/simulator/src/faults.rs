@@ -163,6 +163,8 @@ impl Run {
             }
             Fault::FullDisk => {
                 self.cluster.post_disk_event(victim, DiskEvent::Space { full: true });
+                let is_behind = length.as_nanos().is_multiple_of(2);
+                self.cluster.post_disk_event(victim, DiskEvent::Reclaiming { is_behind });
                 self.schedule(length, Action::Repair(Repair::FreeSpace(victim)));
             }
             Fault::EmptyDisk | Fault::OldDisk | Fault::Damage => {
@@ -223,6 +225,7 @@ impl Run {
             }
             Repair::FreeSpace(machine) => {
                 self.cluster.post_disk_event(machine, DiskEvent::Space { full: false });
+                self.cluster.post_disk_event(machine, DiskEvent::Reclaiming { is_behind: false });
             }
         }
     }

@@ -192,6 +192,11 @@ pub enum DiskEvent {
         /// Whether followers may go on writing.
         spare: bool,
     },
+    /// For every worker, whenever it changes; a disk starts out saying that it is not. Only a full disk is.
+    Reclaiming {
+        /// Whether it has logged all that its reserve allows, until compactions have freed what was deleted.
+        is_behind: bool,
+    },
     /// For every worker, whenever it changes; a disk starts out saying that it is not.
     Backlog {
         /// Whether the log is written faster than it can be trimmed, so that it should be given no entries.

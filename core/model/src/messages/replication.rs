@@ -59,6 +59,8 @@ pub enum Health {
     Empty,
     /// From a follower: its disk is full, but most of the reserve is unused.
     FullWithReserve,
+    /// From a follower: its disk is full, and further deletes should wait until it has freed earlier ones.
+    Reclaiming,
 }
 
 /// Raft's messages, followed by those for ReadIndex, snapshots and recovery after a restart.

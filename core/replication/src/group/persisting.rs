@@ -369,6 +369,17 @@ impl Group {
         self.disk_space.has_spare_reserve = spare;
     }
 
+    /// Says whether the full disk has logged all that it can afford, until it has freed what was deleted.
+    pub fn set_reclaiming(&mut self, is_reclaiming: bool) {
+        self.disk_space.is_reclaiming = is_reclaiming;
+    }
+
+    /// Whether a group that [is full](Group::is_full) should log no more deletes for now.
+    pub fn is_reclaiming(&self) -> bool {
+        let awaits = |it| crate::disk_space::awaits_reclaiming_follower(&self.ctx, it);
+        self.disk_space.is_reclaiming || self.leadership.as_ref().is_some_and(awaits)
+    }
+
     /// Says how many bytes the disk must gain before most of its reserve is unused.
     pub fn set_shortfall(&mut self, bytes: u64) {
         self.disk_space.shortfall = bytes;

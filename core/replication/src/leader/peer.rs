@@ -17,6 +17,8 @@ pub(crate) struct Peer {
     pub health: Health,
     /// Its disk is full, and it has said that most of the reserve is unused.
     pub has_spare_reserve: bool,
+    /// Since when it has said that deletes should wait for its full disk.
+    pub reclaiming_since: Option<Instant>,
     pub heard_at: Instant,
     /// It has responded within the last few heartbeats.
     pub is_responsive: bool,
@@ -43,6 +45,7 @@ impl Peer {
             votes: Votes::default(),
             health: Health::Busy,
             has_spare_reserve: false,
+            reclaiming_since: None,
             heard_at: age,
             is_responsive: false,
             caught_up: false,
@@ -60,8 +63,11 @@ impl Peer {
     #[inline]
     pub fn note_response(&mut self, health: Option<Health>, age: Instant) {
         if let Some(health) = health {
+            let is_reclaiming = health == Health::Reclaiming;
+            self.reclaiming_since = is_reclaiming.then(|| self.reclaiming_since.unwrap_or(age));
             self.has_spare_reserve = health == Health::FullWithReserve;
-            self.health = if self.has_spare_reserve { Health::Full } else { health };
+            let is_full = self.has_spare_reserve || is_reclaiming;
+            self.health = if is_full { Health::Full } else { health };
         }
         self.heard_at = age;
         self.is_responsive = true;

@@ -229,3 +229,44 @@ fn a_leader_knows_the_reserve_of_the_followers_that_it_needs() {
     assert_eq!(known_reserve(harness, [true, false]), Some(true));
     assert_eq!(known_reserve(harness, [false, false]), Some(false));
 }
+
+/// A group whose disks are all full and past half of their reserves.
+fn with_short_reserves() -> Harness {
+    let mut harness = Harness::new();
+    (0..3).for_each(|node| harness.group(node).set_disk_full(true));
+    harness.write(5);
+    harness.run(500);
+    assert!(!harness.group(0).is_reclaiming());
+    harness
+}
+
+#[test]
+fn deletes_wait_for_as_long_as_a_disk_that_the_group_needs_is_reclaiming() {
+    for nodes in [&[0][..], &[1, 2]] {
+        let mut harness = with_short_reserves();
+        nodes.iter().for_each(|&node| harness.group(node).set_reclaiming(true));
+        harness.run(30_000);
+        assert!(harness.group(0).is_reclaiming());
+        // Reads and resolves need entries too.
+        harness.write(5);
+        harness.group(nodes[0]).set_reclaiming(false);
+        harness.within(2000, |harness| !harness.group(0).is_reclaiming());
+    }
+}
+
+#[test]
+fn deletes_wait_a_while_for_any_other_disk_which_then_spends_no_more_of_its_reserve() {
+    let mut harness = with_short_reserves();
+    harness.group(2).set_reclaiming(true);
+    harness.within(2000, |harness| harness.group(0).is_reclaiming());
+    harness.write(5);
+    harness.within(1000, |harness| harness.has_everything(2));
+    harness.within(30_000, |harness| !harness.group(0).is_reclaiming());
+    let last_index = harness.report(2).last_index;
+    harness.write(5);
+    harness.run(1000);
+    assert_eq!(harness.report(2).last_index, last_index);
+    harness.group(2).set_reclaiming(false);
+    harness.group(2).set_spare_reserve(true);
+    harness.within(5000, |harness| harness.has_everything(2));
+}

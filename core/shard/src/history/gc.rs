@@ -109,7 +109,7 @@ impl History {
         if self.gc.stopped_at.is_some_and(|end| end > *kept_after && leases.need(end)) {
             self.raise_retention_cutoff(clock, ctx.outbox);
             self.gc.due = clock.now() + self.gc_interval();
-        } else if ctx.has_stored_inherited() {
+        } else if ctx.has_stored_inherited() && !ctx.is_reclaiming {
             let complete = match self.is_recording() {
                 true => ctx.intents.resolved_timestamp(clock).max(self.settings.kept_after),
                 false => clock.reading(),

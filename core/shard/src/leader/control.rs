@@ -244,7 +244,14 @@ impl Leader {
                 Ok(())
             }
             LoadFor::ReceiptGc => {
-                self.receipt_gc.loaded(&rows, clock.now(), &self.tuning, &mut self.outbox)
+                let is_reclaiming = self.full_disk_allowance.is_reclaiming;
+                self.receipt_gc.loaded(
+                    &rows,
+                    is_reclaiming,
+                    clock.now(),
+                    &self.tuning,
+                    &mut self.outbox,
+                )
             }
             LoadFor::HistoryQuery(index) => {
                 self.history.query_loaded(index, rows, clock, context!(self))

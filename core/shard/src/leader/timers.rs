@@ -45,7 +45,9 @@ impl Leader {
         }
         let (parked_jobs, batch_is_full) = (self.jobs.len(), self.batch_is_full());
         // A standby's keys expire when those of the cluster that it follows do.
-        let is_busy = batch_is_full || self.restoration.is_under_way();
+        let is_busy = batch_is_full
+            || self.restoration.is_under_way()
+            || self.full_disk_allowance.is_reclaiming;
         self.expirer.poll_index(parked_jobs, is_busy, &self.pins, clock, context!(self));
         if let Some((caller, finish)) = self.restoration.take_early_finish() {
             self.handle_control(caller, finish, clock);

@@ -7,6 +7,10 @@
 //! than it leaves needs no token, so the application cannot starve the cure. Nor does
 //! anything but a receipt, while the leader can see that most of the reserve is left.
 //!
+//! What a delete frees is free only after a compaction, and until then its log entry and its tombstones take
+//! more. Only a disk knows when that is, and how much all of its shards have logged. So while one says that it
+//! is *reclaiming*, nothing is deleted: not by a request, nor by expiry, retention or a split.
+//!
 //! An expiry leaves a record in history too. If it cannot pay for that, the sweep passes over its key,
 //! and a request that meets the key is refused. Even without history it writes a log entry and tombstones
 //! at once, and frees nothing until a compaction. So the sweep is paced, to let compactions keep up.
@@ -17,7 +21,10 @@ use tallyport_model::Instant;
 
 use crate::{
     eval::plan::{Evaluation, Plan},
-    limits::disk_reserve::{BURST, BYTES_A_SECOND, RECEIPT_BYTES, SWEEP_LEAD, SWEEP_STEP},
+    ids::BatchId,
+    limits::disk_reserve::{
+        BURST, BYTES_A_SECOND, ENTRY_BYTES, RECEIPT_BYTES, SWEEP_LEAD, SWEEP_STEP,
+    },
     mvcc::{cache::Cache, header::Value, key::Key, overlay::Overlay},
 };
 
@@ -37,6 +44,9 @@ pub enum Reserve {
 #[derive(Default)]
 pub struct Allowance {
     pub reserve: Reserve,
+    pub is_reclaiming: bool,
+    /// The latest entry that has taken a request, and the most that its requests will log.
+    entry: (BatchId, usize),
     receipts: Bucket,
     rows: Bucket,
     swept_keys: Bucket,
@@ -53,6 +63,29 @@ pub enum Finder {
 }
 
 impl Allowance {
+    /// Whether the full disks can afford to log the plan's writes now. If so, they are counted against the
+    /// `open` entry. An intent is counted for what its commit will log.
+    pub fn admit_to_log(
+        &mut self,
+        plan: &Plan,
+        evaluation: &Evaluation,
+        cache: &Cache,
+        (open, is_empty): (BatchId, bool),
+    ) -> bool {
+        let bytes: usize =
+            plan.written(evaluation).map(|(key, new)| new.logged_bytes(&cache[key])).sum();
+        if bytes == 0 {
+            return true;
+        }
+        let before = if self.entry.0 == open && !is_empty { self.entry.1 } else { 0 };
+        // mutant: deletes_await_reclaiming
+        if self.is_reclaiming || before >= ENTRY_BYTES {
+            return false;
+        }
+        self.entry = (open, before + bytes);
+        true
+    }
+
     /// Whether a full disk has space for what the plan leaves behind. If so, that is charged.
     /// A plan that failed has no evaluation, but its abort is stored too.
     pub fn admit(
@@ -104,9 +137,10 @@ impl Allowance {
 
     /// Whether a request may have an overdue key deleted on a full disk.
     pub fn may_meet_overdue_key(&self, cache: &Cache, now: Instant) -> bool {
-        !cache.records_history
-            || matches!(self.reserve, Reserve::Spare)
-            || self.met_keys.less(0, now).is_some()
+        !self.is_reclaiming
+            && (!cache.records_history
+                || matches!(self.reserve, Reserve::Spare)
+                || self.met_keys.less(0, now).is_some())
     }
 
     fn cost_of_rows(&self, plan: &Plan, evaluation: &Evaluation, cache: &Cache) -> usize {

@@ -21,7 +21,10 @@ use self::changed::ChangedFields;
 use crate::{
     limits::{
         fields::MAX_PACKED_FIELDS,
-        overlay::{EMPTIED_BYTES, LONG_KEY_BYTES, MAX_REMOVED_AT_ONCE, NAME_BYTES_PER_EFFORT},
+        overlay::{
+            EMPTIED_BYTES, EMPTIED_BYTES_IF_FULL, LONG_KEY_BYTES, MAX_REMOVED_AT_ONCE,
+            NAME_BYTES_PER_EFFORT,
+        },
     },
     mvcc::{
         fields::{self, Entry, Name},
@@ -233,6 +236,16 @@ impl Overlay {
         key.name.len() >= LONG_KEY_BYTES.get()
             && key.name.len() * key.value.fields() >= EMPTIED_BYTES.get()
             && self.value.fields() == 0
+    }
+
+    /// Whether it removes all the rows of a collection, and their names are many bytes. To log each removal
+    /// would take as much space as the rows do, which a full disk lacks.
+    #[cold]
+    pub fn empties_bulky_key(&self, key: &Key) -> bool {
+        let name = |(field, _): (&FieldKey, _)| key.name.len() + field.name.len();
+        self.value.fields() == 0
+            && key.value.fields() > 1
+            && self.fields.iter().map(name).sum::<usize>() >= EMPTIED_BYTES_IF_FULL.get()
     }
 
     /// Whether the key has a long string that the steps left alone. It may not be in memory.

@@ -209,7 +209,9 @@ impl Leader {
             splitter.sweep().filter(|_| !splitter.is_sweeping && splitter.next_sweep <= now)
         {
             splitter.next_sweep = now + self.tuning.sweep;
-            if self.cache.stored() >= splitter.cut_in.max(self.outbox.inherited()) {
+            if self.cache.stored() >= splitter.cut_in.max(self.outbox.inherited())
+                && !self.full_disk_allowance.is_reclaiming
+            {
                 splitter.is_sweeping = true;
                 let load = LoadId(LoadFor::Split(SplitLoad::Sweep(splitter.ownership.shards())));
                 self.outbox

@@ -189,11 +189,12 @@ impl ReceiptGc {
     pub fn loaded(
         &mut self,
         rows: &[Row],
+        is_reclaiming: bool,
         now: Instant,
         tuning: &Tuning,
         outbox: &mut Outbox,
     ) -> Result<(), Malformed> {
-        let is_busy = outbox.size() > tuning.max_batch_bytes / 2;
+        let is_busy = is_reclaiming || outbox.size() > tuning.max_batch_bytes / 2;
         self.next_page = Some(now + tuning.sweep);
         if is_busy {
             return Ok(());

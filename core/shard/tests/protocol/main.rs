@@ -13,6 +13,7 @@ mod conflicts;
 mod delegation;
 mod entry_sizes;
 mod failures;
+mod full_disks;
 mod harness;
 mod history;
 mod hot;

@@ -3,7 +3,8 @@
 //! Left alone, RocksDB frees a deleted row only when later writes happen to push its tombstone down
 //! to it, and a full disk takes no later writes. So after a mass deletion, and after any deletion on
 //! a full disk, this thread compacts the groups that were touched. It works in steps that fit in
-//! the disk's reserve, because a compaction frees its inputs only when it ends.
+//! the disk's reserve, because a compaction frees its inputs only when it ends. Further deletes
+//! may be waiting for that, so it tells [`Space`](crate::space::Space) how far it has got.
 //!
 //! Deleted rows also slow the scans that step over them. So a family is compacted too once its
 //! [clutter](super::activity::Clutter) is worth what that costs.
@@ -58,6 +59,8 @@ struct Reclaimer<'a> {
     /// What is still to be compacted, and whether the blob files are to be collected after that.
     owed: BTreeSet<(GroupId, Family)>,
     owes_blobs: bool,
+    /// How much had been logged at some check, and the sequence number of the latest deletion then.
+    awaited: Option<(u64, u64)>,
     retry_at: Instant,
     retry_delay: Duration,
 }
@@ -85,6 +88,7 @@ pub(crate) fn run(engine: &Engine, config: &Config, stop: &Receiver<()>) -> Resu
         reclaimed_through: 0,
         owed: BTreeSet::new(),
         owes_blobs: false,
+        awaited: None,
         retry_at: Instant::now(),
         retry_delay: RETRY_DELAYS[0],
     };
@@ -98,6 +102,7 @@ impl Reclaimer<'_> {
     fn check(&mut self) -> Result<(), DiskError> {
         let (engine, is_full) = (self.engine, self.engine.space.is_full());
         let is_idle = std::mem::replace(&mut self.unflushed, engine.unflushed()) == self.unflushed;
+        let logged = engine.space.logged();
         if is_full || is_idle && engine.size() >= LEAST_ENGINE_BYTES {
             // Deletes are counted as they leave the stage.
             engine
@@ -106,6 +111,8 @@ impl Reclaimer<'_> {
                 .into_iter()
                 .try_for_each(|group| engine.spill_if_sound(group))?;
         }
+        let latest = (logged, engine.activity().deletions.sequence);
+        self.awaited = is_full.then(|| self.awaited.unwrap_or(latest));
         let has_filled = !std::mem::replace(&mut self.was_full, is_full) && is_full;
         if has_filled {
             // Overwrites leave garbage too, and so may an earlier process.
@@ -119,7 +126,16 @@ impl Reclaimer<'_> {
             return Ok(());
         }
         match self.reclaim().and_then(|()| self.tend_blobs()) {
-            Ok(()) => self.retry_delay = RETRY_DELAYS[0],
+            Ok(()) => {
+                self.retry_delay = RETRY_DELAYS[0];
+                // While a view keeps deleted rows alive, their space has not come back.
+                // mutant: space_credited_once_free
+                if let Some((logged, _)) = self.awaited.take_if(|it| it.1 <= self.reclaimed_through)
+                {
+                    engine.space.set_engine_needs(engine.space_needed()?);
+                    engine.space.note_reclaimed(logged);
+                }
+            }
             Err(Failure::Compaction) => {
                 self.retry_at = Instant::now() + self.retry_delay;
                 self.retry_delay = RETRY_DELAYS[1].min(2 * self.retry_delay);

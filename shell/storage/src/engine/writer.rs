@@ -106,7 +106,6 @@ impl Writer<'_> {
             _ => None,
         };
         // Nothing may be built on rows that lack a write, or be taken from them.
-        // mutant: damaged_group_takes_no_job
         if !matches!(job, Job::Wipe { .. } | Job::Drop | Job::CloseSnapshot { .. }) {
             engine.stages.of(group).check()?;
         }
@@ -161,6 +160,7 @@ impl Writer<'_> {
     }
 
     fn give_up(&mut self, group: GroupId, damage: DiskError) {
+        // mutant: damaged_group_takes_no_job
         self.shared.engine.stages.of(group).mark_damaged(&damage);
         if self.reported.insert(group) {
             self.events.push(damage.into_event(group));

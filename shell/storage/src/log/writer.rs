@@ -141,7 +141,7 @@ impl Writer {
             let _ = shared
                 .directory
                 .update_watermarks(|watermarks| watermarks.sync_seq = self.trailer.sync_seq);
-            shared.space.note_written(self.written_this_period - written_before);
+            shared.space.note_logged(self.written_this_period - written_before);
             if self.written_this_period >= self.budget / TRIM_PERIODS {
                 shared.log.backlog.add_period(&shared.notifier);
                 send(

@@ -24,8 +24,14 @@ const COMMON_BYTES: usize = 42;
 /// The size of two numbers.
 const PAIR_BYTES: usize = 16;
 /// Each is sent as its place here.
-const HEALTHS: [Health; 5] =
-    [Health::Fit, Health::Busy, Health::Full, Health::Empty, Health::FullWithReserve];
+const HEALTHS: [Health; 6] = [
+    Health::Fit,
+    Health::Busy,
+    Health::Full,
+    Health::Empty,
+    Health::FullWithReserve,
+    Health::Reclaiming,
+];
 
 /// The view of a flat [`Message`]. The same struct is written and read.
 #[derive(Debug, Clone, Copy)]

@@ -137,9 +137,10 @@ impl Key {
     ) {
         let past = self.past;
 
-        let is_emptied = overlay.empties_long_key(self);
+        let is_emptied =
+            overlay.empties_long_key(self) || outbox.saves_space && overlay.empties_bulky_key(self);
         if is_emptied || !self.can_undo(overlay) || overlay.meta != self.meta {
-            self.begin_rare_commit(overlay, at, undo_log, outbox);
+            self.begin_rare_commit(overlay, (at, is_emptied), undo_log, outbox);
         }
         // A key is never a string and a hash at once, in either direction of the undo log.
         let text = overlay.value.text();
@@ -187,11 +188,11 @@ impl Key {
     fn begin_rare_commit(
         &mut self,
         overlay: &Overlay,
-        at: Timestamp,
+        (at, is_emptied): (Timestamp, bool),
         undo_log: &mut Undoing,
         outbox: &mut Outbox,
     ) {
-        if overlay.deletes_all_fields || overlay.empties_long_key(self) {
+        if overlay.deletes_all_fields || is_emptied {
             outbox.log(Change::DeleteAll { prefix: &row_keys::contents(&self.row()) });
         }
         if overlay.deletes_all_fields {

@@ -257,6 +257,16 @@ impl Leader {
             |step: &_, key| !(has_strings && is_left_to_anchor(step, key, &job.requests));
         let (evaluation, now) = (job.plan.evaluate(&self.cache, is_judged_here), clock.now());
         let allowance = &mut self.full_disk_allowance;
+        if self.disk_is_full
+            // The request that began such an expiry expects its key to be gone.
+            && !matches!(job.task, Task::Expire(Finder::Request))
+            && let Ok(evaluation) = &evaluation
+            && let entry = (self.outbox.open_batch(), open.bytes == 0)
+            && !allowance.admit_to_log(&job.plan, evaluation, &self.cache, entry)
+        {
+            coverage::reached("a delete waits for full disks");
+            return self.refuse(job, Refusal::Busy, clock);
+        }
         let has_room = !self.disk_is_full
             || match (&job.task, &evaluation) {
                 (&Task::Expire(finder), Ok(evaluation)) => {
