@@ -47,6 +47,7 @@ pub(crate) struct Router {
     /// This worker's pressure in this turn, which is reported to coordinators.
     pub pressure: Pressure,
     pub debts: KnownDebts,
+    pub is_disk_nearly_full: bool,
     /// For how long the oldest message in its backlog has waited.
     pub backlog: Duration,
     terms: Terms,
@@ -73,6 +74,7 @@ impl Router {
             lateness: Lateness::default(),
             pressure: Pressure(0),
             debts: KnownDebts::default(),
+            is_disk_nearly_full: false,
             backlog: Duration::ZERO,
             terms: Terms::default(),
             index: config.index,

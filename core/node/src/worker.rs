@@ -475,6 +475,7 @@ impl Worker {
             DiskEvent::Reads { hang } => ctx.agent().set_reads_hang(hang),
             DiskEvent::Reserve { spare } => self.replica_set.set_spare_reserve(spare),
             DiskEvent::Reclaiming { is_behind } => self.replica_set.set_reclaiming(is_behind),
+            DiskEvent::NearlyFull { is_near } => ctx.router.is_disk_nearly_full = is_near,
             DiskEvent::Backlog { is_over } => self.replica_set.set_log_backlog(is_over),
             DiskEvent::Debt(debt) => ctx.router.debts.set_own(debt),
             DiskEvent::Space { full } => {

@@ -504,7 +504,12 @@ impl Leader {
     #[inline]
     pub fn refuse_writes(&mut self, disk_is_full: bool) {
         self.disk_is_full = disk_is_full;
-        self.outbox.saves_space = disk_is_full;
+    }
+
+    /// While disks are full or nearly so, and for a while after that, deletes log as little as they can.
+    #[inline]
+    pub fn save_space(&mut self, is_short: bool, now: Instant) {
+        self.outbox.saves_space = self.full_disk_allowance.must_save_space(is_short, now);
     }
 
     /// While those disks have yet to free what was deleted, no more is. Reads and resolves go on.

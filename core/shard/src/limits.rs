@@ -418,6 +418,8 @@ pub(crate) mod disk_reserve {
     /// A full shard's entry takes no further request once those in it may log this much. So little is on its
     /// way when a disk says that it is reclaiming.
     pub const ENTRY_BYTES: usize = 64 << 10;
+    /// A leader goes on saving space for so long after its disks were last short of it.
+    pub const SAVING_TIME: Duration = Duration::from_secs(60);
     /// The time that the sweep takes over each small key. It holds on any full disk, since an unpaced sweep
     /// can spend a small reserve before the leader hears that it is short.
     pub const SWEEP_STEP: Duration = Duration::from_millis(2);
@@ -650,7 +652,7 @@ pub(crate) mod overlay {
     use tallyport_model::Threshold;
 
     /// A change that deletes a range slows the engine's reads a little, so it must spare the log this much,
-    /// and is made for an ordinary key only on full disks.
+    /// and is made for an ordinary key only on disks that are short of space.
     pub const EMPTIED_BYTES: Threshold = Threshold::new(64 << 10, 40);
     pub const EMPTIED_BYTES_IF_FULL: Threshold = Threshold::new(1 << 10, 10);
     pub const LONG_KEY_BYTES: Threshold = Threshold::new(256, 1);

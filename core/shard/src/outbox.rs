@@ -47,7 +47,7 @@ pub struct Outbox {
     scratch: Vec<u8>,
     /// The size of the large replies, made since the last batch, that the open one does not hold.
     pub reply_bytes: usize,
-    /// The disks are full, so a change is logged in its shortest form, though that slows the engine.
+    /// The disks are short of space, so a change is logged in its shortest form, though that slows the engine.
     pub saves_space: bool,
     /// Whether somebody outside is waiting for the open batch.
     urgent: bool,

@@ -397,6 +397,8 @@ pub(crate) mod space {
     pub const CHECK_DIVISOR: u64 = 32;
     /// Space is scarce below this many times the reserve.
     pub const SCARCE_RESERVES: u64 = 8;
+    /// A disk is nearly full below this many times the reserve.
+    pub const NEARLY_FULL_RESERVES: u64 = 4;
     /// A byte that is logged may take so many at once: in the log, in a table and in a compaction's output.
     pub const COPIES: u64 = 3;
     /// Once a full disk has used this fraction of its reserve, it logs only this fraction of what is left

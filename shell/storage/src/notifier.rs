@@ -41,6 +41,7 @@ impl Notifier {
                 DiskEvent::NodeSaved { .. } | DiskEvent::Reads { .. } => Endpoint::Agent,
                 DiskEvent::Space { .. }
                 | DiskEvent::Reserve { .. }
+                | DiskEvent::NearlyFull { .. }
                 | DiskEvent::Reclaiming { .. }
                 | DiskEvent::Backlog { .. }
                 | DiskEvent::Debt(_)

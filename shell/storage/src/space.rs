@@ -25,7 +25,9 @@ use self::unreclaimed::Unreclaimed;
 use crate::{
     Config,
     layout::BALLAST,
-    limits::space::{BALLAST_STEP, CHECK_DIVISOR, RETRY_DELAY, SCARCE_RESERVES},
+    limits::space::{
+        BALLAST_STEP, CHECK_DIVISOR, NEARLY_FULL_RESERVES, RETRY_DELAY, SCARCE_RESERVES,
+    },
     notifier::Notifier,
 };
 
@@ -52,7 +54,8 @@ pub(crate) struct Space {
     /// Locked while space is measured and a change is announced, so that workers hear the latest.
     level: Mutex<Level>,
     unreclaimed: Mutex<Unreclaimed>,
-    /// What workers were last told. It changes only while `level` is locked.
+    /// What workers were last told. These change only while `level` is locked.
+    is_nearly_full: AtomicBool,
     is_reclaiming: AtomicBool,
     stopping: AtomicBool,
     notifier: Arc<Notifier>,
@@ -77,6 +80,7 @@ impl Space {
             waiting: 0.into(),
             level: Mutex::new(Level::Ample),
             unreclaimed: Mutex::default(),
+            is_nearly_full: AtomicBool::new(false),
             is_reclaiming: AtomicBool::new(false),
             stopping: AtomicBool::new(false),
             notifier,
@@ -239,10 +243,13 @@ impl Space {
         let (spare, full) = (new == Level::Full, new != Level::Ample);
         let reserve = (spare != (old == Level::Full)).then_some(DiskEvent::Reserve { spare });
         let space = (full != (old != Level::Ample)).then_some(DiskEvent::Space { full });
-        let is_behind =
-            full && self.unreclaimed().is_too_much(self.usable.load(Relaxed), self.reserve);
-        let has_changed = self.is_reclaiming.swap(is_behind, Relaxed) != is_behind;
-        let reclaiming = has_changed.then_some(DiskEvent::Reclaiming { is_behind });
-        self.notifier.notify([reserve, space, reclaiming].into_iter().flatten());
+        let usable = self.usable.load(Relaxed);
+        let is_near = usable / NEARLY_FULL_RESERVES < self.reserve;
+        let is_behind = full && self.unreclaimed().is_too_much(usable, self.reserve);
+        let tell =
+            |told: &AtomicBool, new, event| (told.swap(new, Relaxed) != new).then_some(event);
+        let near = tell(&self.is_nearly_full, is_near, DiskEvent::NearlyFull { is_near });
+        let behind = tell(&self.is_reclaiming, is_behind, DiskEvent::Reclaiming { is_behind });
+        self.notifier.notify([near, reserve, space, behind].into_iter().flatten());
     }
 }

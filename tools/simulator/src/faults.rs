@@ -158,6 +158,7 @@ impl Run {
                 if matches!(lane, Lane::Engine) && length.as_nanos().is_multiple_of(2) {
                     self.cluster.post_disk_event(victim, DiskEvent::Backlog { is_over: true });
                     self.cluster.post_disk_event(victim, DiskEvent::Debt(Debt::MOST));
+                    self.cluster.post_disk_event(victim, DiskEvent::NearlyFull { is_near: true });
                     self.schedule(length * 2, Action::Repair(Repair::Backlog(victim)));
                 }
             }
@@ -222,6 +223,7 @@ impl Run {
             Repair::Backlog(machine) => {
                 self.cluster.post_disk_event(machine, DiskEvent::Backlog { is_over: false });
                 self.cluster.post_disk_event(machine, DiskEvent::Debt(Debt::NONE));
+                self.cluster.post_disk_event(machine, DiskEvent::NearlyFull { is_near: false });
             }
             Repair::FreeSpace(machine) => {
                 self.cluster.post_disk_event(machine, DiskEvent::Space { full: false });

@@ -246,6 +246,7 @@ impl Process {
             DiskEvent::NodeSaved { .. } | DiskEvent::Reads { .. } => Some(GroupId::MAP),
             DiskEvent::Space { .. }
             | DiskEvent::Reserve { .. }
+            | DiskEvent::NearlyFull { .. }
             | DiskEvent::Reclaiming { .. }
             | DiskEvent::Backlog { .. }
             | DiskEvent::Debt(_)

@@ -192,6 +192,11 @@ pub enum DiskEvent {
         /// Whether followers may go on writing.
         spare: bool,
     },
+    /// For every worker, whenever it changes; a disk starts out saying that it is not.
+    NearlyFull {
+        /// Whether it has only a few times its reserve left, so that a burst of deletes could take that.
+        is_near: bool,
+    },
     /// For every worker, whenever it changes; a disk starts out saying that it is not. Only a full disk is.
     Reclaiming {
         /// Whether it has logged all that its reserve allows, until compactions have freed what was deleted.

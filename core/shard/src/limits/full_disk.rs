@@ -23,7 +23,7 @@ use crate::{
     eval::plan::{Evaluation, Plan},
     ids::BatchId,
     limits::disk_reserve::{
-        BURST, BYTES_A_SECOND, ENTRY_BYTES, RECEIPT_BYTES, SWEEP_LEAD, SWEEP_STEP,
+        BURST, BYTES_A_SECOND, ENTRY_BYTES, RECEIPT_BYTES, SAVING_TIME, SWEEP_LEAD, SWEEP_STEP,
     },
     mvcc::{cache::Cache, header::Value, key::Key, overlay::Overlay},
 };
@@ -45,6 +45,7 @@ pub enum Reserve {
 pub struct Allowance {
     pub reserve: Reserve,
     pub is_reclaiming: bool,
+    saves_space_until: Instant,
     /// The latest entry that has taken a request, and the most that its requests will log.
     entry: (BatchId, usize),
     receipts: Bucket,
@@ -63,6 +64,15 @@ pub enum Finder {
 }
 
 impl Allowance {
+    /// A leader hears only whether a follower is full, and one that has just ceased to be has little room.
+    #[inline]
+    pub fn must_save_space(&mut self, is_short: bool, now: Instant) -> bool {
+        if is_short {
+            self.saves_space_until = now + SAVING_TIME;
+        }
+        now < self.saves_space_until
+    }
+
     /// Whether the full disks can afford to log the plan's writes now. If so, they are counted against the
     /// `open` entry. An intent is counted for what its commit will log.
     pub fn admit_to_log(

@@ -2,11 +2,12 @@
 
 use tallyport_model::history::HistoryRequest;
 
-use crate::{cache::fill, harness::Harness, history};
+use crate::{cache::fill, harness::Harness, history, shard::Shard};
 
 fn set_disks(harness: &mut Harness, is_reclaiming: bool) {
-    let leader = &mut harness.shard('b').leader;
+    let Shard { leader, clock, .. } = harness.shard('b');
     leader.refuse_writes(true);
+    leader.save_space(true, clock.now());
     leader.hold_deletes(is_reclaiming);
 }
 

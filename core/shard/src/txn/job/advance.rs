@@ -257,9 +257,13 @@ impl Leader {
             |step: &_, key| !(has_strings && is_left_to_anchor(step, key, &job.requests));
         let (evaluation, now) = (job.plan.evaluate(&self.cache, is_judged_here), clock.now());
         let allowance = &mut self.full_disk_allowance;
-        if self.disk_is_full
-            // The request that began such an expiry expects its key to be gone.
-            && !matches!(job.task, Task::Expire(Finder::Request))
+        let is_rationed = match job.task {
+            // The request that began it expects its key to be gone.
+            Task::Expire(Finder::Request) => false,
+            Task::Expire(Finder::Sweep) => self.outbox.saves_space,
+            _ => self.disk_is_full,
+        };
+        if is_rationed
             && let Ok(evaluation) = &evaluation
             && let entry = (self.outbox.open_batch(), open.bytes == 0)
             && !allowance.admit_to_log(&job.plan, evaluation, &self.cache, entry)
