@@ -13,7 +13,10 @@ from rig import CONTROL, SetUpFailed, brief, eventually, failed, judge, unshare
 
 def write(n: int, end: int) -> list[tuple[object, ...]]:
     items = [os.urandom(18).hex() for _ in range(100)]
-    return [("SET", f"bag:{n}", ",".join(items)) if CONTROL else ("SADD", f"bag:{n}", *items), ("EXPIREAT", f"bag:{n}", end)]
+    return [
+        ("SET", f"bag:{n}", ",".join(items)) if CONTROL else ("SADD", f"bag:{n}", *items),
+        ("EXPIREAT", f"bag:{n}", end),
+    ]
 
 
 def check() -> None:
