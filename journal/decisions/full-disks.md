@@ -1,7 +1,7 @@
 # Curing full disks
 
 **Conclusion.** A cluster whose disks are full refuses writes that add data, and goes on serving reads and deletes. Deleting keys or adding nodes cures it without a restart.
-This was measured only on disks of a few hundred MiB.
+Deletes [wait while a disk has yet to free earlier ones](../bugs/storage/deletes-eat-the-reserve.md). This was measured only on disks of a few hundred MiB.
 
 A cluster whose disks had filled with its own data could not be cured from inside. `DEL` was refused like any write. Adding three roomy nodes to three full ones
 left 3 of 6 shards refusing writes, because the planner evened out replica counts and stopped, and it would as readily have moved a replica to a full node.

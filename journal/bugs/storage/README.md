@@ -16,7 +16,8 @@
 | [empty-node-damaged](empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
 | [expired-keys-eat-the-reserve](expired-keys-eat-the-reserve.md) | Each expiry leaves a record while history is on, and those are now rationed once the reserve is short. |
 | [expiries-eat-the-reserve](expiries-eat-the-reserve.md) | Writes that add no data still add history and rows of expiry, and a full shard now rations those as it does receipts. |
-| [expiries-outrun-the-pace](expiries-outrun-the-pace.md) | This bug is open: the pace of the sweep leaves two gaps, which the last release has too. |
+| [expiries-outrun-the-pace](expiries-outrun-the-pace.md) | The pace of the sweep left two gaps, and a full disk now holds back all of its shards by what it has logged. |
+| [failed-copy-is-installed](failed-copy-is-installed.md) | A copy whose last chunk met damage was installed without it, and then emptied its shard on every node, but the engine now counts the chunks. |
 | [failed-directory-sync](failed-directory-sync.md) | A failed sync of the log's directory made the node abort and blame a bug, and it now exits with advice, as it does after any other failed sync. |
 | [failed-manifest-sync](failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed. |
 | [failed-probe](failed-probe.md) | If opening `CURRENT` failed at one moment of a start, the node called its healthy disk damaged, and it now stops with an I/O error. |
@@ -48,6 +49,7 @@
 | [failed-reclaim](failed-reclaim.md) | If the compaction that followed a deletion on a full disk found no space, it was not tried again, and it now stays owed until it succeeds. |
 | [salvage-empties-new-shard](salvage-empties-new-shard.md) | Damage to a split's copy in the only log left the new shard's sound keys neither served nor listed, and `salvage` now lists them. |
 | [salvage-listing-fills-disk](salvage-listing-fills-disk.md) | `salvage` failed and left the disk full if its listing did not fit, and now it succeeds and says how to get the listing elsewhere. |
+| [deletes-eat-the-reserve](deletes-eat-the-reserve.md) | Deleting sets took the whole reserve of full disks before it freed anything, and deletes now wait until earlier ones have been compacted. |
 | [deletions-counted-in-rows](deletions-counted-in-rows.md) | Thirty small sets made a node rewrite its engine again and again, while large values that were most of its data gave nothing back, and now a deletion counts for the bytes that it frees. |
 | [deleted-rows-slow-scans](deleted-rows-slow-scans.md) | A page of `SCAN` and each poll of the index of expiries passed every deleted row in their way, and now the poll has an end and such rows are compacted away. |
 | [unit-kills-cold-reads](unit-kills-cold-reads.md) | A child process now tries `cachestat` before the node relies on it, and the unit makes an unknown call fail instead of killing. |

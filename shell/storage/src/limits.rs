@@ -406,6 +406,8 @@ pub(crate) mod space {
     pub const WINDOW_DIVISOR: u64 = 4;
     /// But it may always log this fraction of the reserve.
     pub const LEAST_WINDOW_DIVISOR: u64 = 64;
+    /// What was logged within this time before the disk filled counts too.
+    pub const SETTLING_TIME: Duration = Duration::from_secs(1);
 }
 
 /// For `sync_clock.rs`.

@@ -16,6 +16,7 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread,
+    time::Instant,
 };
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
@@ -161,7 +162,8 @@ impl Space {
         self.written_since_check.store(0, Relaxed);
         let Ok(volume) = statvfs(&self.dir) else { return };
         let (mut free, ballast) = (volume.f_bavail * volume.f_frsize, self.ballast());
-        let usable = (free + ballast).saturating_sub(self.engine_needs.load(Relaxed));
+        let needs = self.engine_needs.load(Relaxed);
+        let usable = (free + ballast).saturating_sub(needs);
         let new_level = match *level {
             _ if usable < self.reserve / 2 || self.waiting.load(Relaxed) > 0 => Level::Critical,
             Level::Ample if usable >= self.reserve => Level::Ample,
@@ -169,9 +171,11 @@ impl Space {
             _ => Level::Full,
         };
         if new_level == Level::Ample {
-            self.unreclaimed().note_reclaimed(u64::MAX);
+            self.unreclaimed().note_ample(Instant::now());
         }
-        if new_level != Level::Ample && free < self.reserve / 2 && self.drop_ballast() {
+        // The ballast counts as usable, so it must go before the engine needs its blocks.
+        let is_needed = free < (self.reserve / 2).max(needs + self.reserve / 4);
+        if new_level != Level::Ample && is_needed && self.drop_ballast() {
             free += ballast;
         }
         self.free.store(free, Relaxed);

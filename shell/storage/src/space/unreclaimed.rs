@@ -4,7 +4,9 @@
 //! Only afterwards does a delete free anything. So what is logged counts against the reserve until the
 //! [reclaimer](crate::engine::reclaim) has dealt with it.
 
-use crate::limits::space::{COPIES, LEAST_WINDOW_DIVISOR, WINDOW_DIVISOR};
+use std::time::Instant;
+
+use crate::limits::space::{COPIES, LEAST_WINDOW_DIVISOR, SETTLING_TIME, WINDOW_DIVISOR};
 
 /// Each is a count of the bytes that have been logged since the disk was opened.
 #[derive(Default)]
@@ -13,6 +15,8 @@ pub(super) struct Unreclaimed {
     /// When the engine's needs were last measured.
     measured: u64,
     reclaimed: u64,
+    /// The count at some recent time, while the disk is not full.
+    recent: Option<(u64, Instant)>,
 }
 
 impl Unreclaimed {
@@ -21,7 +25,15 @@ impl Unreclaimed {
     }
 
     pub fn note_reclaimed(&mut self, logged: u64) {
-        self.reclaimed = logged.clamp(self.reclaimed, self.logged);
+        self.reclaimed = self.reclaimed.max(logged);
+    }
+
+    /// A disk that is not full answers only for its latest entries, which the engine may not have yet.
+    pub fn note_ample(&mut self, now: Instant) {
+        if let Some((logged, _)) = self.recent.take_if(|(_, at)| *at + SETTLING_TIME <= now) {
+            self.note_reclaimed(logged);
+        }
+        self.recent.get_or_insert((self.logged, now));
     }
 
     /// Whether nothing more should be deleted, when so much of the `reserve` is `usable`.
@@ -53,5 +65,16 @@ mod tests {
             bytes.note_reclaimed(bytes.logged);
             assert!(!bytes.is_too_much(usable(&bytes), RESERVE));
         }
+    }
+
+    #[test]
+    fn the_burst_that_fills_a_disk_counts_and_older_entries_do_not() {
+        let (mut bytes, began) =
+            (Unreclaimed { logged: 5000, ..Default::default() }, Instant::now());
+        bytes.note_measured();
+        bytes.note_ample(began);
+        assert!(bytes.is_too_much(4000, 6400));
+        bytes.note_ample(began + SETTLING_TIME);
+        assert!(!bytes.is_too_much(4000, 6400));
     }
 }
