@@ -248,7 +248,7 @@ impl Space {
         let reserve = (spare != (old == Level::Full)).then_some(DiskEvent::Reserve { spare });
         let space = (full != (old != Level::Ample)).then_some(DiskEvent::Space { full });
         let usable = self.usable.load(Relaxed);
-        let is_near = usable / NEARLY_FULL_RESERVES < self.reserve;
+        let is_near = !full && usable / NEARLY_FULL_RESERVES < self.reserve;
         let is_behind = full && self.unreclaimed().is_too_much(usable, self.reserve);
         let tell =
             |told: &AtomicBool, new, event| (told.swap(new, Relaxed) != new).then_some(event);

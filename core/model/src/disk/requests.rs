@@ -194,7 +194,7 @@ pub enum DiskEvent {
     },
     /// For every worker, whenever it changes; a disk starts out saying that it is not.
     NearlyFull {
-        /// Whether it has only a few times its reserve left, so that a burst of deletes could take that.
+        /// Whether it is not full, but has only a few times its reserve left, which a burst of deletes could take.
         is_near: bool,
     },
     /// For every worker, whenever it changes; a disk starts out saying that it is not. Only a full disk is.

@@ -407,12 +407,15 @@ fn rows_are_forgotten_when_their_replica_is_dropped_or_has_no_record() {
 fn nothing_is_applied_after_a_malformed_entry() {
     let dir = scratch();
     let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![]);
     let bodies = vec![body([put(b"a", b"")]), b"\x00\xff\xff"[..].into()];
     harness.try_ask(1, DiskOp::Checkpoint { bodies, applied: applied(2) }).unwrap_err();
     harness
         .tell(1, DiskOp::Checkpoint { bodies: vec![body([put(b"b", b"")])], applied: applied(3) });
     harness.checkpoint(2, 1, vec![]);
-    assert_eq!(harness.all_rows(1), []);
+    assert_eq!(["a", "b"].map(|name| harness.load(1, Query::Row(name.into()))), [[], []]);
+    drop(harness);
+    assert_eq!(Harness::open(dir.path()).all_rows(1), []);
 }
 
 #[test]
