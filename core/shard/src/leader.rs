@@ -506,6 +506,18 @@ impl Leader {
         self.disk_is_full = disk_is_full;
     }
 
+    /// While disks are full or nearly so, and for a while after that, deletes log as little as they can.
+    #[inline]
+    pub fn save_space(&mut self, is_short: bool, now: Instant) {
+        self.outbox.saves_space = self.full_disk_allowance.must_save_space(is_short, now);
+    }
+
+    /// While those disks have yet to free what was deleted, no more is. Reads and resolves go on.
+    #[inline]
+    pub fn hold_deletes(&mut self, is_reclaiming: bool) {
+        self.full_disk_allowance.is_reclaiming = is_reclaiming;
+    }
+
     /// Says how much room those disks have left for deletes and lifetimes.
     #[inline]
     pub fn note_reserve(&mut self, reserve: Reserve) {

@@ -246,6 +246,8 @@ impl Process {
             DiskEvent::NodeSaved { .. } | DiskEvent::Reads { .. } => Some(GroupId::MAP),
             DiskEvent::Space { .. }
             | DiskEvent::Reserve { .. }
+            | DiskEvent::NearlyFull { .. }
+            | DiskEvent::Reclaiming { .. }
             | DiskEvent::Backlog { .. }
             | DiskEvent::Debt(_)
             | DiskEvent::Failed { .. } => None,
