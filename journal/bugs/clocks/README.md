@@ -42,6 +42,7 @@
 | [effect-before-cause](effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |
 | [expire-zero-deletes-later-string](expire-zero-deletes-later-string.md) | The leader compared times only on fields and members, and a deleted string has none. |
 | [expiry-after-outage](expiry-after-outage.md) | Just after an outage a leader still went by the time at which it began, so it wrote to keys that it deleted a moment later. |
+| [finalized-forgets-machines](finalized-forgets-machines.md) | **Fixed.** At its first start after the upgrade, a cluster of version 1 took containers that share a fast clock for several clocks, and deleted keys early. |
 | [guard-judges-expired-key](guard-judges-expired-key.md) | While an intent held up a key's expiry, a guard on that key could abort a transaction for good, and the transaction is now refused or waits instead. |
 | [last-timestamp](last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
 | [lease-ends-before-its-time](lease-ends-before-its-time.md) | A leader gave a script a later `TIME`, but counted its lifetimes from when the request came. |
@@ -81,7 +82,6 @@
 | [timed-scripts-conflict](timed-scripts-conflict.md) | Once a script across shards had called `TIME`, its blind writes conflicted on their whole keys. |
 | [new-cluster-forgets-machines](new-cluster-forgets-machines.md) | Containers that were stopped within ten seconds of `init` forgot the other machines, and their one fast clock deleted keys. |
 | [nameless-clock-votes](nameless-clock-votes.md) | A container that had just rebooted or joined named no kernel, and was taken for another machine. |
-| [finalized-forgets-machines](finalized-forgets-machines.md) | What is left concerns only the first start of a cluster of version 1, and is told in the runbook. |
 | [slow-newcomer-ends-since](slow-newcomer-ends-since.md) | A lone node dropped the answers of a newcomer that named no kernel yet, and so could not date its commits. |
 | [suspended-containers-confirm](suspended-containers-confirm.md) | After a suspension, containers on one machine confirmed each other's stale time. |
 | [nameless-newcomers-outvote](nameless-newcomers-outvote.md) | Two containers that joined a lone node each had a vote until they named their kernel. |

@@ -1,6 +1,8 @@
 # `finalize` ends before the cluster knows its machines
 
-What is left concerns only the first start of a cluster of version 1, and is told in the runbook. Its tests went with [the gates](../../decisions/stopped-upgrade.md).
+**Fixed.** At its first start after the upgrade, a cluster of version 1 took containers that share a fast clock for several clocks, and deleted keys early.
+
+The rest of the bug went with [the gates](../../decisions/stopped-upgrade.md), and so did its first tests. [The fix](#the-fix) follows the first analysis.
 
 For a second or two after `upgrade finalize` has exited with 0, containers that restart alone still [give their one clock several votes](one-zone-outvotes.md).
 
@@ -14,4 +16,14 @@ For a second or two after `upgrade finalize` has exited with 0, containers that 
 
 **What was not tried.** The command could wait until every node has saved that map, which no report says today. Presuming several kernels at activation would make containers on one machine refuse lifetimes in the middle of every upgrade, and would have the same gap.
 
-**The tests.** Both scripts, which need the last release's binary in `DEFECTS_PREVIOUS`, and the simulator's `containers_share_a_vote_once_the_upgrade_is_said_to_be_finalized` are expected to fail.
+**The tests.** Both scripts, which need the last release's binary in `DEFECTS_PREVIOUS`, and the simulator's `containers_share_a_vote_once_the_upgrade_is_said_to_be_finalized` were expected to fail.
+
+## The fix
+
+An independent model's study found that the bug had left the known bugs without a fix. A map of version 1 never says whether there are several kernels, and that silence was taken to mean one.
+
+Such a map now counts as having several, until the planner has heard every member name the same kernel and has recorded that. This is the presumption that was turned down above. It has no gap now, since the upgrade stops the cluster and every node presumes alike from its start.
+
+**The cost.** A cluster of version 1 whose nodes all share one machine has no second clock until every member has answered the planner, so its lifetimes wait or are refused until then. A cluster on several machines pays nothing. No format changed.
+
+**The test** is `containers_from_version_1_share_a_vote_until_every_member_has_named_their_kernel`, and the mutant is `old_map_spans_machines`. The stored clusters of version 1 run on one machine, so the tests of upgrades show that the presumption ends. The first script was not run again, since it needs a rolling upgrade from 0.2.0.

@@ -91,3 +91,71 @@ impl Machines {
         self.are_several || named.next().is_some_and(|(_, first)| named.any(|(_, it)| it != first))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tallyport_model::{
+        ClusterId,
+        placement::{Member, Property, Role},
+        version::{ClusterVersion, Version},
+    };
+
+    use super::*;
+
+    /// Three members at addresses of their own, in a map that does not say how many kernels they have.
+    fn map_of(version: Option<Version>) -> ShardMap {
+        let member = |id: NodeId| {
+            let (client, peer) = (format!("10.0.0.{}:6379", id.0), format!("10.0.0.{}:7379", id.0));
+            let (cluster_mode, zone) = Default::default();
+            let profile = Profile { id, client, cluster_mode, peer, zone, workers: 1 };
+            (id, Arc::new(Member { profile, role: Role::Active }))
+        };
+        let mut map = ShardMap {
+            cluster: ClusterId(7),
+            version: ShardMap::FIRST_VERSION,
+            stamp: 0,
+            shards: 0,
+            members: [1, 2, 3].map(NodeId).map(member).into(),
+            groups: BTreeMap::new(),
+            users: Arc::default(),
+            lineage: Default::default(),
+            properties: Default::default(),
+        };
+        if let Some(version) = version {
+            map.properties.set(Property::ClusterVersion(ClusterVersion::at(version)));
+        }
+        map
+    }
+
+    /// Two containers on one machine have started, and the third node has not.
+    fn containers(map: &ShardMap) -> Machines {
+        let mut machines = Machines::new(NodeId(1), 5);
+        machines.set_map(map);
+        machines.note_kernel(NodeId(2), 5);
+        machines
+    }
+
+    #[test]
+    fn containers_from_version_1_share_a_vote_until_every_member_has_named_their_kernel() {
+        for version in [None, Some(Version::FIRST)] {
+            let mut map = map_of(version);
+            let mut machines = containers(&map);
+            assert!(machines.share_clock(NodeId(1), NodeId(2)), "one clock has two votes");
+            assert_eq!(machines.correction(), None);
+
+            machines.note_kernel(NodeId(3), 5);
+            assert_eq!(machines.correction(), Some(false));
+            map.properties.set(Property::SpansMachines(false));
+            assert!(!containers(&map).share_clock(NodeId(1), NodeId(2)));
+        }
+    }
+
+    #[test]
+    fn a_later_map_that_says_nothing_of_kernels_has_one_machine() {
+        for version in [Version(2), Version::NEWEST] {
+            assert!(!containers(&map_of(Some(version))).share_clock(NodeId(1), NodeId(2)));
+        }
+    }
+}

@@ -68,9 +68,21 @@ impl Properties {
 }
 
 impl super::ShardMap {
-    /// Whether the cluster is known to have several machines, and so several wall clocks.
+    /// Whether the cluster counts as having several machines, and so several wall clocks.
+    ///
+    /// A map of cluster version 1 never says. It counts as having several until every member has named
+    /// the same kernel, since containers that share a clock would otherwise each have a vote.
     pub fn spans_machines(&self) -> bool {
-        self.properties.0.iter().any(|it| **it == Property::SpansMachines(true))
+        let recorded = self.properties.find(|property| match property {
+            Property::SpansMachines(spans) => Some(*spans),
+            _ => None,
+        });
+        let would_record = |property: &Arc<Property>| match **property {
+            Property::ClusterVersion(version) => version.active > crate::version::Version::FIRST,
+            _ => false,
+        };
+        // mutant: old_map_spans_machines
+        recorded.unwrap_or_else(|| !self.properties.0.iter().any(would_record))
     }
 
     /// The nodes that are kept from leading for want of a core. They count as slow.
