@@ -1,9 +1,13 @@
 """Follows docs/operate/deployment.md on one machine, with three loopback addresses for its three hosts."""
 
 import re
-from contextlib import ExitStack
+import sqlite3
+import sys
+from contextlib import ExitStack, closing
 
-from rig import claim_ports
+import pytest
+
+from rig import Cluster, claim_ports
 from terminal import DOCS, Terminal
 
 
@@ -38,3 +42,39 @@ def test_the_guide_leads_to_a_secure_cluster_that_survives_a_node(tmp_path, monk
 
         monkeypatch.chdir(tmp_path)
         exec(re.search(r"```python\n([^`]*)```", text)[1])
+
+        terminal.run("stop 1")
+        run_the_examples(terminal, tmp_path)
+        for command in "recover", "trust-disk":
+            assert "name that one with --host" in terminal.run(f"tallyport {command}")
+
+
+def run_the_examples(terminal, directory):
+    """They have only the variables that the guide has set."""
+    examples = f"{sys.executable} {DOCS.parent}/clients/python/examples"
+    terminal.follow(f"""
+$ tallyport history enable --retain 1h
+...
+$ as game 127.0.0.2 TXN exploit ADD wallet:{{eve}} 50
+1) "committed"
+2) (empty array)
+$ tallyport history key wallet:{{eve}} --json > exploit.jsonl && {examples}/undo.py < exploit.jsonl
+exploit: reversed
+$ as game 127.0.0.2 GET wallet:{{eve}}
+"0"
+$ {examples}/feed_to_sqlite.py ledger.db
+$ TALLYPORT_USER=game TALLYPORT_PASSWORD_FILE=certs/game.password {examples}/shop.py
+50 players hold 5000 coins
+...the players and the treasury hold 5000 coins
+""")
+    with closing(sqlite3.connect(directory / "ledger.db")) as ledger:
+        amounts = ledger.execute("SELECT amount FROM changes WHERE key = 'wallet:{eve}' ORDER BY cursor").fetchall()
+    assert amounts == [(50,), (-50,)]
+
+
+@pytest.mark.parametrize("guide", ["economy", "market"])
+def test_the_recipes_need_no_write_without_an_id(guide, tmp_path, monkeypatch):
+    monkeypatch.setenv("TALLYPORT_REQUIRE_IDS", "true")
+    with Cluster(nodes=1) as cluster, Terminal(tmp_path) as terminal:
+        assert "no ID" in terminal.run(f"redis-cli -p {cluster.ports[0]} SET bare 1")
+        terminal.follow((DOCS / f"learn/{guide}.md").read_text().replace("6379", str(cluster.ports[0])))

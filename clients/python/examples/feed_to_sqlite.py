@@ -4,6 +4,7 @@
 
 Each page is stored in one SQLite transaction together with the cursor that follows it. So this
 program can be killed at any moment, and goes on with no gap and no repeat when it is run again.
+It takes its credentials, and its hosts if none is given, from the `tallyport` command's variables, such as TALLYPORT_TLS_CA.
 """
 
 import argparse
@@ -12,7 +13,7 @@ import json
 import sqlite3
 import time
 
-from tallyport import Client
+from tallyport import Client, environment
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS position (only INTEGER PRIMARY KEY CHECK (only = 1), cursor TEXT);
@@ -67,7 +68,8 @@ def load(client, database, follow):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("database")
-    parser.add_argument("hosts", nargs="+")
+    parser.add_argument("hosts", nargs="*", default=environment.hosts())
     parser.add_argument("--follow", action="store_true", help="go on loading transactions as they commit")
     arguments = parser.parse_args()
-    load(Client(arguments.hosts, decode_responses=True), sqlite3.connect(arguments.database), arguments.follow)
+    client = Client(arguments.hosts, decode_responses=True, **environment.credentials())
+    load(client, sqlite3.connect(arguments.database), arguments.follow)

@@ -5,13 +5,14 @@
 
 Each action is one transaction, so no crash or race can make a coin or an item vanish or double.
 A player's keys share a hash tag, and so a shard. Two players are usually on different shards.
+The program takes its credentials, and its hosts if none is given, from the `tallyport` command's variables, such as TALLYPORT_TLS_CA.
 """
 
 import secrets
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from tallyport import Client, Outcome, Transaction
+from tallyport import Client, Outcome, Transaction, environment
 
 FEE_PERCENT = 5
 
@@ -111,7 +112,7 @@ class Shop:
 
 
 def main(hosts: list[str]) -> None:
-    shop = Shop(Client(hosts), realm=f"shop-{secrets.token_hex(4)}")
+    shop = Shop(Client(hosts, **environment.credentials()), realm=f"shop-{secrets.token_hex(4)}")
     crowd = [f"player{number}" for number in range(48)]
     everyone = ["ann", "bob", *crowd]
     for player in everyone:
@@ -136,4 +137,4 @@ def main(hosts: list[str]) -> None:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1:] or ["127.0.0.1:6379"])
+    main(sys.argv[1:] or environment.hosts())

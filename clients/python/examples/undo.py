@@ -7,6 +7,7 @@ Each reversal is one guarded transaction. It commits only if every value that th
 still there, and every counter that it raised still holds that much. It also leaves a marker, so
 running this again reverses nothing twice, and tries again those that failed.
 What it cannot reverse exactly, it refuses. Set BALANCES, INVENTORIES and MAY_BE_NEGATIVE to suit your game.
+It takes its credentials, and its hosts if none is given, from the `tallyport` command's variables, such as TALLYPORT_TLS_CA.
 """
 
 import base64
@@ -18,7 +19,7 @@ from fnmatch import fnmatchcase
 from itertools import chain, zip_longest
 
 import redis
-from tallyport import Client, Transaction
+from tallyport import Client, Transaction, environment
 
 # The keys that hold amounts of coins, and never expire.
 BALANCES = ("wallet:*", "mint", "treasury")
@@ -206,7 +207,7 @@ def is_reversal(transaction):
 
 
 if __name__ == "__main__":
-    client, failures = Client(sys.argv[1:] or ["127.0.0.1:6379"]), 0
+    client, failures = Client(sys.argv[1:] or environment.hosts(), **environment.credentials()), 0
     originals = [transaction for transaction in map(json.loads, sys.stdin) if not is_reversal(transaction)]
     for original in sorted(originals, key=lambda transaction: transaction["cursor"], reverse=True):
         is_reversed, words = undo(client, original)

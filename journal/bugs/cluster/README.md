@@ -19,6 +19,7 @@
 | [metrics-ignore-accept](metrics-ignore-accept.md) | `/metrics` was in OpenMetrics even for a scraper that accepted only the older format. |
 | [misread-settings](misread-settings.md) | `Rack1` and `rack1` were two zones, which put a majority of some shards in one rack, and `5M` was five months. |
 | [no-replica-is-down](no-replica-is-down.md) | `status` could say that no replica was down, and stop advising to bring one back, while the only node with the last commits was down. |
+| [one-host-in-the-variable](one-host-in-the-variable.md) | The deployment guide could name only one node in `TALLYPORT_HOST`, so the runbook's first command failed when that node was dead. |
 | [peer-port-firewalled](peer-port-firewalled.md) | A node whose peer port was blocked kept its leaders over the connections that it had dialled, but no ping could reach it, so nobody relayed to it. |
 | [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |

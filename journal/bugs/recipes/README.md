@@ -4,6 +4,7 @@
 |---|---|
 | [audit-leaves-its-snapshot](audit-leaves-its-snapshot.md) | redis-py reconnected after a restart, and carried a snapshot's scan on in the newest data. |
 | [claim-repeats-item-id](claim-repeats-item-id.md) | The recipe for a drop named an item `DROP-BUYER`, so a player called `1` got a second `sword-1`. |
+| [examples-cannot-log-in](examples-cannot-log-in.md) | The Python examples had no way to use TLS or to log in, and `require-ids` refused two writes that the guides prescribe. |
 | [fenced-auction](fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |
 | [lettuce-garbles-resent-reply](lettuce-garbles-resent-reply.md) | Lettuce decodes a resent command's reply into the output that holds part of the first, and the example used one that kept both. |
 | [market-auction-one-clock](market-auction-one-clock.md) | The market's guide called a script's `TIME` the cluster's time, but it was the wall clock of one node. |

@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{
     builder::{PossibleValuesParser, TypedValueParser},
     value_parser,
@@ -15,17 +15,29 @@ pub use crate::values::address;
 
 #[derive(clap::Args)]
 pub struct Host {
-    /// Any node's client address
-    #[arg(long, value_name = "HOST:PORT", value_parser = address, default_value = "127.0.0.1:6379")]
-    #[arg(env = "TALLYPORT_HOST")]
-    pub host: String,
+    /// Any node's client address. Of several, the first that answers is used
+    #[arg(long, value_name = "HOST:PORT,...", value_parser = address, value_delimiter = ',')]
+    #[arg(env = "TALLYPORT_HOST", default_value = "127.0.0.1:6379")]
+    host: Vec<String>,
     #[command(flatten)]
     pub credentials: CredentialOptions,
 }
 
 impl Host {
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::new([&self.host]).with_credentials(self.credentials.load()?))
+        Ok(Client::new(&self.host).with_credentials(self.credentials.load()?))
+    }
+
+    /// For a command that must stay with one node, whichever that is.
+    pub fn first(mut self) -> Host {
+        self.host.truncate(1);
+        self
+    }
+
+    /// The address, for a command that acts on the very node that it names.
+    pub fn only(&self) -> Result<&str> {
+        ensure!(self.host.len() == 1, "this command acts on one node; name that one with --host");
+        Ok(&self.host[0])
     }
 }
 

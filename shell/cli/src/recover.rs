@@ -45,6 +45,7 @@ pub struct Args {
 pub fn run(Args { lost, accept_data_loss, json, host, key }: Args) -> Result<()> {
     let key = key.load()?;
     let lost: Vec<_> = lost.into_iter().filter(|it| !it.is_empty()).collect();
+    host.only()?;
     let mut admin = Admin::with_retries(host.client()?);
     let mut request = RecoverRequest {
         run: RandomState::new().hash_one(&lost),

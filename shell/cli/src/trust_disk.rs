@@ -25,7 +25,7 @@ pub struct Args {
 
 pub fn run(Args { host, key }: Args) -> Result<()> {
     let key = key.load()?;
-    let (node, mut admin) = (&host.host, Admin::with_retries(host.client()?));
+    let (node, mut admin) = (host.only()?, Admin::with_retries(host.client()?));
     let mut progress = Progress::new();
     let mut has_begun = false;
     let (replicas, fenced, awaits, has_suspended_users) = loop {
