@@ -19,3 +19,5 @@ The limit was then lifted for a neighbour that had been prompt ten seconds after
 
 No detector can avoid both this and the circling. In either case one node gets well as its leaders leave, and the next is late from when it takes them, so every measurement is the same until the leaders move again.
 A detector that always moves them within 5 seconds therefore moves a hot shard that often for good, and each move pauses the shard and restarts any backup. One that ever waits leaves them on a sick node for that time.
+
+The moves that remain break the guarantee that a busy node is never called slow. `a_node_whose_own_hot_shard_delays_its_link_is_not_called_slow` is an expected failure.

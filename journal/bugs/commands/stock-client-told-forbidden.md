@@ -33,5 +33,6 @@ The tests are `tools/defects/slow_resend_looks_final.py`, `tools/defects/forbidd
 ## What is left
 
 Two copies can still differ if the user's rights change between them, as for any command, and only one may find a script that has been flushed. So the manual says to ask `OUTCOME` after those.
+`tools/defects/refused_resend_commits.py` shows both on real nodes, and is expected to fail. To make either error the ID's outcome would break the programs that load the script, or get the right, and then send the same ID again, as the manual allows.
 
 By reading, an address can also order a table unseen, if its key was removed before the pass, or if `next` starts in the middle. Only a change to Luau's tables would show that.

@@ -17,4 +17,4 @@ Founding the shard with other replica IDs was considered. The node would then ha
 
 **The tests.** `tools/defects/new_shards_of_two_histories.py`, which now also reads through the other nodes and requires `DIVERGED`, since a node that has exited gives no wrong answer. `a_split_that_a_recovery_lost_is_not_taken_for_a_later_one_at_the_same_slot`, and `every_write_of_a_lost_shard_is_listed_although_its_number_has_been_given_out_again`.
 
-**What is left.** A map of version 1 must stay readable by 0.2.0, so a recovery from one records nothing. `a_lost_split_is_told_from_its_twin_before_the_upgrade_is_finalized` is the expected failure.
+**What is left.** A map of version 1 must stay readable by 0.2.0, so a recovery from one records nothing. `a_split_that_a_recovery_lost_at_version_1_is_told_from_its_twin` is the expected failure.

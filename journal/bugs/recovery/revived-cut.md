@@ -68,7 +68,9 @@ A first rebuild by `trust-disk` begins no copy while the stranded replica is cut
 ## What is left
 
 A cut that is logged at cluster version 1 still deletes its rows, and has all three triggers. If the upgrade is finalized between such a cut and its revival, one recovery is enough. A leader of 0.2.0 would never delete frozen rows, and would list them in snapshots and count them in its next split.
-`a_child_serves_although_a_cut_from_before_the_upgrade_was_finalized_is_revived` is the expected failure.
+`a_child_serves_although_a_cut_of_an_earlier_release_is_revived` is the expected failure.
+
+The guarantees say that a shard keeps all that is in its survivor's log, and the first fix discards a tail that never committed. Keeping that tail [tore trades](revived-cut-tears-trades.md), which is worse. `a_rebuilt_shard_keeps_all_of_a_log_that_has_a_cut_which_never_committed` is expected to fail.
 
 ## A set-up that failed now and then
 

@@ -1,6 +1,6 @@
 # `recover` emptied a new shard whose survivor had an unfinished copy
 
-**Fixed.** If the only survivor of a split's child had stopped in the middle of the copy, and the parent's survivor knew that the child had served, the child restarted empty. It now keeps every whole key and every outcome of that copy.
+**Fixed in part.** If the only survivor of a split's child had stopped in the middle of the copy, and the parent's survivor knew that the child had served, the child restarted empty. It now keeps every whole key and every outcome of that copy.
 
 **How it was found.** Disaster 420000477 of `8e008b2f` failed `Durable`, on a key that had been written four seconds before any fault.
 
@@ -30,3 +30,8 @@ These options were argued.
 
 The tests are `a_child_keeps_just_the_whole_keys_of_a_copy_that_ends_or_moves_on_at_any_row` and the scenario `a_child_keeps_the_keys_of_its_survivors_unfinished_copy`.
 That one's set-up waits for the planner to step down, so that the map cannot record the replacement.
+
+## What is left
+
+A hash or a set whose fields were copied on both sides of a write is kept, in a state that it never had. Its rows do not say when they were written, so the pass cannot tell it from a sound one. Dropping every hash and set would lose far more.
+`a_child_keeps_no_hash_whose_fields_were_copied_on_both_sides_of_a_write` is expected to fail.

@@ -571,6 +571,14 @@ fn a_splits_cut_is_left_out_if_a_successor_has_begun_the_copy_again() {
     }
 }
 
+/// An expected failure: journal/bugs/recovery/revived-cut.md says why.
+#[test]
+#[should_panic(expected = "the log's tail is discarded")]
+fn a_rebuilt_shard_keeps_all_of_a_log_that_has_a_cut_which_never_committed() {
+    let (cut, _) = recover_during_a_split(SPLIT_CUT.term + 1, true);
+    assert!(!cut.discards_tail(), "the log's tail is discarded");
+}
+
 #[test]
 fn a_splits_cut_is_kept_unless_the_childs_copy_proves_that_it_never_committed() {
     for child_has_leader in [false, true] {
@@ -615,7 +623,8 @@ fn other_users_are_switched_off_only_if_no_survivor_can_vouch_for_them() {
 }
 
 /// Whether a node's map fits one that a recovery has made from before its split, and that has split alike.
-fn is_lost_split_taken_for_its_twin() -> bool {
+/// A recovery at cluster version 1 did not record how many shards it took over.
+fn is_lost_split_taken_for_its_twin(at_version_1: bool) -> bool {
     let split_again = |mut map: ShardMap| {
         let split = Split { parent: GroupId(0), at: Slot(100) };
         map.groups.insert(GroupId(map.shards), map.groups[&GroupId(0)].clone());
@@ -628,7 +637,10 @@ fn is_lost_split_taken_for_its_twin() -> bool {
     script.listing(&[3, 4, 5]);
     script.ask(&[3, 4, 5], true);
     let (old, plan) = (&*script.map, script.proposed.unwrap());
-    let recovered = recovered_map(old, &plan, plan::map_founder(&plan).unwrap(), 7).unwrap();
+    let mut recovered = recovered_map(old, &plan, plan::map_founder(&plan).unwrap(), 7).unwrap();
+    if at_version_1 {
+        recovered.properties.set(Property::InheritedShards(Default::default()));
+    }
     let recovered = split_again(recovered);
     assert!(recovered.has_groups_of(old));
     recovered.has_groups_of(&split_again(old.clone()))
@@ -636,5 +648,12 @@ fn is_lost_split_taken_for_its_twin() -> bool {
 
 #[test]
 fn a_split_that_a_recovery_lost_is_not_taken_for_a_later_one_at_the_same_slot() {
-    assert!(!is_lost_split_taken_for_its_twin());
+    assert!(!is_lost_split_taken_for_its_twin(false));
+}
+
+/// An expected failure: journal/bugs/old-disks/new-shards-of-two-histories.md says why.
+#[test]
+#[should_panic(expected = "they pass for one shard")]
+fn a_split_that_a_recovery_lost_at_version_1_is_told_from_its_twin() {
+    assert!(!is_lost_split_taken_for_its_twin(true), "they pass for one shard");
 }

@@ -583,6 +583,13 @@ fn so_does_a_load_that_comes_in_bursts_or_takes_a_while_to_slow_its_leader() {
     }
 }
 
+/// An expected failure: journal/bugs/cluster/circling-leaders.md says why.
+#[test]
+#[should_panic(expected = "a busy node is called slow")]
+fn a_node_whose_own_hot_shard_delays_its_link_is_not_called_slow() {
+    assert_eq!(moves_of_a_load(|_, _| true), [0; 4], "a busy node is called slow");
+}
+
 #[test]
 fn in_a_bulk_load_a_disk_is_slow_within_five_seconds_but_not_for_a_short_spell() {
     let harness = Harness::formed(5);

@@ -147,6 +147,25 @@ fn a_pin_has_no_overdue_key_that_the_engine_had_yet_to_store() {
 }
 
 #[test]
+fn a_pin_has_no_overdue_key_that_a_transaction_had_locked() {
+    for held in ["ADD d 1", "IF d GE 1"] {
+        for wait in [0, 100, 800] {
+            let mut harness = Harness::new();
+            let soon = harness.shard('d').clock.wall() + 100;
+            assert_eq!(harness.run(&format!("SET d 7, EXPIRE d {soon}")), "ok");
+            let holder = harness.prepare(&format!("ADD a 1, {held}"));
+            harness.pass(400);
+            let pin = harness.send("PIN");
+            harness.pass(wait);
+            harness.decide(&holder);
+            assert_eq!(harness.wait(pin), "pinned");
+            assert_eq!(harness.run("PINNED GET d"), "nil", "{held}, for {wait} ms more");
+            harness.kill_coordinator();
+        }
+    }
+}
+
+#[test]
 fn a_key_that_falls_due_after_a_pin_stays_in_it() {
     let mut harness = Harness::new();
     let later = harness.shard('b').clock.wall() + 500;

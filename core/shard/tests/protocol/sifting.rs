@@ -118,3 +118,22 @@ fn a_child_keeps_just_the_whole_keys_of_a_copy_that_ends_or_moves_on_at_any_row(
         }
     }
 }
+
+/// An expected failure: journal/bugs/recovery/unfinished-copy-survives.md says why.
+#[test]
+#[should_panic(expected = "fields of two moments")]
+fn a_child_keeps_no_hash_whose_fields_were_copied_on_both_sides_of_a_write() {
+    let mut harness = Harness::new();
+    harness.run("SET dhash.a 1, SET dhash.b 0");
+    let before = stored(&mut harness, Prefix::Data);
+    harness.run("SET dhash.a 0, SET dhash.b 1");
+    let after = stored(&mut harness, Prefix::Data);
+    let mut copy = before.clone();
+    copy.extend(rows_of("dhash", &after).pop());
+
+    let kept = sift(&copy, 0, &mut harness.shard('d').clock);
+    let [kept, before, after] = [&kept, &before, &after].map(|it| rows_of("dhash", it));
+    assert!(before.len() == 3 && after.len() == 3, "it has a head and a row for each field");
+    let is_whole = |state: &[_]| kept[1..] == state[1..];
+    assert!(kept.is_empty() || is_whole(&before) || is_whole(&after), "fields of two moments");
+}

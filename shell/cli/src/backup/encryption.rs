@@ -259,6 +259,16 @@ mod tests {
         }
     }
 
+    /// An expected failure: journal/bugs/backups/key-file-encodings.md says why.
+    #[test]
+    #[should_panic(expected = "it is another key")]
+    fn a_key_in_unmarked_utf16_is_the_same_with_any_line_endings() {
+        let key = |text: &str| {
+            passphrase_in(&Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap()
+        };
+        assert!(key("p\u{e4}ss\n") == key("p\u{e4}ss\r\n"), "it is another key");
+    }
+
     #[test]
     fn a_key_in_another_encoding_is_refused_with_the_cause() {
         let directory = tempfile::tempdir().unwrap();
