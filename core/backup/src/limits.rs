@@ -6,9 +6,17 @@ pub(crate) mod bases {
 
     /// A base is due once the changes since the last come to so much for each shard, or are in so many segments.
     pub const SHARD_BYTES: Threshold = Threshold::new(16 << 20, 1500);
-    pub const SEGMENTS: u64 = 600;
+    pub const SEGMENTS: Threshold = Threshold::new(600, 3);
     /// The memory in which one job sorts changes.
     pub const MEMORY: Threshold = Threshold::new(32 << 20, 2000);
+}
+
+/// For `changes.rs`.
+pub(crate) mod changes {
+    /// Pieces that lie side by side are read with one request, up to so many bytes.
+    pub const RUN_BYTES: u64 = 4 << 20;
+    /// No file of pieces is nearly so large, and no sum of such sizes overflows.
+    pub const MOST_FILE_BYTES: u64 = 1 << 34;
 }
 
 /// For `files.rs`.
@@ -60,16 +68,22 @@ pub(crate) mod replay {
 pub(crate) mod sorter {
     /// A record's place must fit in half a word, with room for the piece that fills a sorter.
     pub const MOST_BYTES: usize = 1 << 30;
+    /// About what a change of a field takes once it is decoded, with the room that sorting it needs.
+    pub const DECODED_BYTES: usize = 256;
+    /// Keys' changes are counted in so many groups. It is a prime, so that all bits of a cursor matter.
+    pub const TALLIES: usize = 509;
 }
 
 /// For `stage.rs`.
 pub(crate) mod stage {
     use tallyport_model::Threshold;
 
-    /// One job stages a shard's changes in so many segments.
+    /// One job stages a shard's changes in about so many segments.
     pub const SEGMENTS_AT_ONCE: Threshold = Threshold::new(64, 3);
     /// It sends the net changes whenever they take so much memory.
     pub const MEMORY: Threshold = Threshold::new(4 << 20, 5000);
+    /// It decodes the changes of so many keys before it sends any.
+    pub const KEYS_AT_ONCE: Threshold = Threshold::new(4096, 5);
 }
 
 /// For `take/checkpoint.rs`.

@@ -4,25 +4,31 @@
 //! Part of the reserve is held as a ballast file, which no other program can take. It is deleted
 //! when space runs out. If even that is not enough, writers wait for room and nothing is lost.
 
+mod unreclaimed;
+
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread,
+    time::Instant,
 };
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use tallyport_model::disk::DiskEvent;
 
+use self::unreclaimed::Unreclaimed;
 use crate::{
     Config,
     layout::BALLAST,
-    limits::space::{BALLAST_STEP, CHECK_DIVISOR, RETRY_DELAY, SCARCE_RESERVES},
+    limits::space::{
+        BALLAST_STEP, CHECK_DIVISOR, NEARLY_FULL_RESERVES, RETRY_DELAY, SCARCE_RESERVES,
+    },
     notifier::Notifier,
 };
 
@@ -48,6 +54,10 @@ pub(crate) struct Space {
     waiting: AtomicU64,
     /// Locked while space is measured and a change is announced, so that workers hear the latest.
     level: Mutex<Level>,
+    unreclaimed: Mutex<Unreclaimed>,
+    /// What workers were last told. These change only while `level` is locked.
+    is_nearly_full: AtomicBool,
+    is_reclaiming: AtomicBool,
     stopping: AtomicBool,
     notifier: Arc<Notifier>,
 }
@@ -70,6 +80,9 @@ impl Space {
             written_since_check: 0.into(),
             waiting: 0.into(),
             level: Mutex::new(Level::Ample),
+            unreclaimed: Mutex::default(),
+            is_nearly_full: AtomicBool::new(false),
+            is_reclaiming: AtomicBool::new(false),
             stopping: AtomicBool::new(false),
             notifier,
         }
@@ -111,6 +124,29 @@ impl Space {
 
     pub fn set_engine_needs(&self, bytes: u64) {
         self.engine_needs.store(bytes, Relaxed);
+        self.unreclaimed().note_measured();
+    }
+
+    pub fn note_logged(&self, bytes: u64) {
+        self.unreclaimed().logged += bytes;
+        self.note_written(bytes);
+    }
+
+    /// How many bytes have been logged since the disk was opened.
+    pub fn logged(&self) -> u64 {
+        self.unreclaimed().logged
+    }
+
+    /// All that was deleted when so much had been [logged](Space::logged) has been freed.
+    pub fn note_reclaimed(&self, logged: u64) {
+        self.unreclaimed().note_reclaimed(logged);
+        if self.is_reclaiming.load(Relaxed) {
+            self.check();
+        }
+    }
+
+    fn unreclaimed(&self) -> MutexGuard<'_, Unreclaimed> {
+        self.unreclaimed.lock().expect("not poisoned")
     }
 
     pub fn note_written(&self, bytes: u64) {
@@ -126,14 +162,20 @@ impl Space {
         self.written_since_check.store(0, Relaxed);
         let Ok(volume) = statvfs(&self.dir) else { return };
         let (mut free, ballast) = (volume.f_bavail * volume.f_frsize, self.ballast());
-        let usable = (free + ballast).saturating_sub(self.engine_needs.load(Relaxed));
+        let needs = self.engine_needs.load(Relaxed);
+        let usable = (free + ballast).saturating_sub(needs);
         let new_level = match *level {
             _ if usable < self.reserve / 2 || self.waiting.load(Relaxed) > 0 => Level::Critical,
             Level::Ample if usable >= self.reserve => Level::Ample,
             _ if usable >= self.ample_from() => Level::Ample,
             _ => Level::Full,
         };
-        if new_level != Level::Ample && free < self.reserve / 2 && self.drop_ballast() {
+        if new_level == Level::Ample {
+            self.unreclaimed().note_ample(Instant::now());
+        }
+        // The ballast counts as usable, so it must go before the engine needs its blocks.
+        let is_needed = free < (self.reserve / 2).max(needs + self.reserve / 4);
+        if new_level != Level::Ample && is_needed && self.drop_ballast() {
             free += ballast;
         }
         self.free.store(free, Relaxed);
@@ -205,6 +247,13 @@ impl Space {
         let (spare, full) = (new == Level::Full, new != Level::Ample);
         let reserve = (spare != (old == Level::Full)).then_some(DiskEvent::Reserve { spare });
         let space = (full != (old != Level::Ample)).then_some(DiskEvent::Space { full });
-        self.notifier.notify(reserve.into_iter().chain(space));
+        let usable = self.usable.load(Relaxed);
+        let is_near = !full && usable / NEARLY_FULL_RESERVES < self.reserve;
+        let is_behind = full && self.unreclaimed().is_too_much(usable, self.reserve);
+        let tell =
+            |told: &AtomicBool, new, event| (told.swap(new, Relaxed) != new).then_some(event);
+        let near = tell(&self.is_nearly_full, is_near, DiskEvent::NearlyFull { is_near });
+        let behind = tell(&self.is_reclaiming, is_behind, DiskEvent::Reclaiming { is_behind });
+        self.notifier.notify([near, reserve, space, behind].into_iter().flatten());
     }
 }

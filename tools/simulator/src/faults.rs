@@ -10,6 +10,7 @@ pub mod deposed_leader;
 pub mod disk_copies;
 pub mod links;
 pub mod settings;
+pub mod shared_keys;
 pub mod single;
 pub mod slow_nodes;
 pub mod split_batches;
@@ -158,11 +159,14 @@ impl Run {
                 if matches!(lane, Lane::Engine) && length.as_nanos().is_multiple_of(2) {
                     self.cluster.post_disk_event(victim, DiskEvent::Backlog { is_over: true });
                     self.cluster.post_disk_event(victim, DiskEvent::Debt(Debt::MOST));
+                    self.cluster.post_disk_event(victim, DiskEvent::NearlyFull { is_near: true });
                     self.schedule(length * 2, Action::Repair(Repair::Backlog(victim)));
                 }
             }
             Fault::FullDisk => {
                 self.cluster.post_disk_event(victim, DiskEvent::Space { full: true });
+                let is_behind = length.as_nanos().is_multiple_of(2);
+                self.cluster.post_disk_event(victim, DiskEvent::Reclaiming { is_behind });
                 self.schedule(length, Action::Repair(Repair::FreeSpace(victim)));
             }
             Fault::EmptyDisk | Fault::OldDisk | Fault::Damage => {
@@ -220,9 +224,11 @@ impl Run {
             Repair::Backlog(machine) => {
                 self.cluster.post_disk_event(machine, DiskEvent::Backlog { is_over: false });
                 self.cluster.post_disk_event(machine, DiskEvent::Debt(Debt::NONE));
+                self.cluster.post_disk_event(machine, DiskEvent::NearlyFull { is_near: false });
             }
             Repair::FreeSpace(machine) => {
                 self.cluster.post_disk_event(machine, DiskEvent::Space { full: false });
+                self.cluster.post_disk_event(machine, DiskEvent::Reclaiming { is_behind: false });
             }
         }
     }
