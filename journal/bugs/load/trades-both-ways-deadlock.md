@@ -46,7 +46,7 @@ Races for a prize, beside two hot keys that every racer sets, are slower. These 
 | 776932, at 0.5 ms | 161 | 139 | 152 |
 | 776940, at 3 ms | 49 | 31 | 43 |
 | 777036, at 3 ms | 54 | 34 | 47 |
-| 900000100, at 3 ms among 240 coordinators | 278 | 58 | WIDE |
+| 900000100, at 3 ms among 240 coordinators | 278 | 58 | 182 |
 
 The numbered drop with a fee did not change. Three runs of each build in turn, with 512 connections in a closed loop, gave 24,300 to 25,200 purchases a second before and 24,800 to 25,600 after.
 Two messages between nodes changed, and nothing that is stored.
