@@ -25,3 +25,4 @@
 | [campaign-on-dea6a004](campaign-on-dea6a004.md) | Of three seeds, one was a fault of the checker, one was a new bug of `recover`, and one met a known late refusal. |
 | [check-after-the-fixes](check-after-the-fixes.md) | The seeds, disasters, records and audit that followed the fixes since 0.2.0, with each failure. |
 | [seeds-before-0-3-0](seeds-before-0-3-0.md) | The fresh seeds that failed just before 0.3.0, each with its cause. |
+| [unobserved-relayed-decide](unobserved-relayed-decide.md) | The history did not learn of a Decide whose sender lacked the address, and so a check failed on a true commit. |

@@ -658,7 +658,8 @@ impl Cluster {
         }
     }
 
-    fn observe(&mut self, from: usize, to: usize, envelope: &Envelope) -> Kind {
+    /// The history must learn of each attempt, by whichever way its messages go.
+    fn note_attempt(&mut self, envelope: &Envelope) {
         if let Message::Shard(message) = &envelope.message
             && self.unchecked_answers.is_none()
         {
@@ -667,6 +668,10 @@ impl Cluster {
                 self.first_prepares.entry(txn_meta.attempt).or_insert(self.now);
             }
         }
+    }
+
+    fn observe(&mut self, from: usize, to: usize, envelope: &Envelope) -> Kind {
+        self.note_attempt(envelope);
         if let Message::Coordinator(ToCoordinator::Decided { attempt, result }) = &envelope.message
             && matches!(result, Err(Refusal::TooOld))
         {

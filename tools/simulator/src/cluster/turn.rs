@@ -162,7 +162,10 @@ impl Cluster {
                 // The grid may have a way to a node whose address the sender lacks.
                 match self.route(index, node) {
                     Some(to) => self.send(index, to, Some(node), frame)?,
-                    None => self.send_by_links(index, frame),
+                    None => {
+                        frame.envelopes().for_each(|envelope| self.note_attempt(&envelope));
+                        self.send_by_links(index, frame);
+                    }
                 }
             }
             Effect::SendToAddress(address, frame) => {
