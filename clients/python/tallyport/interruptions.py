@@ -53,4 +53,9 @@ class DroppedIfInterrupted:
         self._unguarded_retry = retry
 
     def connect(self) -> None:
-        guarded(self, cast(Any, super()).connect)
+        try:
+            cast(Any, super()).connect()
+        except BaseException:
+            # It may have a socket, and not yet have logged in.
+            cast(Any, self).disconnect()
+            raise

@@ -98,7 +98,14 @@ class SharedPipeline(redis.client.Pipeline):
         # Once the connection is back in the pool, its callbacks belong to another thread.
         if self.connection:
             self.connection.deregister_connect_callback(self._refuse_to_reconnect)
-        super().reset()
+        try:
+            super().reset()
+        except BaseException:
+            # The reply to its UNWATCH may still be owed.
+            if self.connection:
+                self.connection.disconnect()
+                self.watching = False
+            raise
 
 
 class SharedRedis(redis.Redis):

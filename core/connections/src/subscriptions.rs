@@ -12,6 +12,7 @@ use std::{
 use tallyport_model::{
     Blob, Instant,
     pubsub::{Namespace, PubSubOp, Stage, Topic},
+    request::Ticket,
     step::{Output, Reason},
 };
 use tallyport_node::Subscribers;
@@ -36,9 +37,9 @@ pub(crate) struct Subscriptions {
     by_namespace: [BTreeMap<Blob, Audience>; 3],
     compiled: BTreeMap<Blob, Pattern>,
     held: Held,
-    /// How many times connections have subscribed.
-    joined: u64,
-    /// How many times receivers have been chosen for a message.
+    /// Those who have unsubscribed and are no longer counted, but who listen until their turn in that order.
+    leaving: BTreeMap<Topic, BTreeMap<(u16, usize), Ticket>>,
+    /// How many numbers messages have taken. Each takes one as it comes, and most take another as they are released.
     pub numbered: u64,
 }
 
@@ -46,8 +47,9 @@ pub(crate) struct Subscriptions {
 pub(crate) struct Delivery {
     pub subscription: Topic,
     pub channel: Blob,
-    pub message: Blob,
-    /// How many times receivers had been chosen before these were.
+    /// If it has been dropped, its receivers are closed.
+    pub message: Option<Blob>,
+    /// It is only for connections that had subscribed when it took this number.
     pub number: u64,
     pub receivers: Arc<BTreeSet<usize>>,
     /// Those with lower keys have been given it.
@@ -60,7 +62,7 @@ impl Delivery {
         size_of::<Delivery>()
             + self.subscription.name.len()
             + self.channel.len()
-            + self.message.len()
+            + self.message.as_deref().map_or(0, <[u8]>::len)
     }
 
     pub fn bytes(&self) -> usize {
@@ -84,7 +86,6 @@ impl Subscriptions {
             .into_iter()
             .map(|it| Pattern::new(&it.name).map(|pattern| (it.name.clone(), pattern)));
         self.compiled.extend(compiled.collect::<Result<Vec<_>, _>>().map_err(|it| it.into_text())?);
-        self.joined += 1;
         for Topic { namespace, name } in topics {
             let audience = self.by_namespace[*namespace as usize].entry(name.clone()).or_default();
             Arc::make_mut(audience.entry(worker).or_default()).insert(key);
@@ -92,7 +93,27 @@ impl Subscriptions {
         Ok(())
     }
 
-    pub fn remove(&mut self, Topic { namespace, name }: &Topic, worker: u16, key: usize) {
+    fn begin_leaving(&mut self, topic: &Topic, (worker, key): (u16, usize), ticket: Ticket) {
+        if self.audience(topic).any(|(&it, keys)| it == worker && keys.contains(&key)) {
+            self.leaving.entry(topic.clone()).or_default().insert((worker, key), ticket);
+        }
+    }
+
+    /// The connection may have ended meanwhile, and another may have its key.
+    fn finish_leaving(&mut self, topic: &Topic, seat: (u16, usize), ticket: Ticket) {
+        if self.leaving.get(topic).and_then(|it| it.get(&seat)) == Some(&ticket) {
+            self.remove(topic, seat.0, seat.1);
+        }
+    }
+
+    pub fn remove(&mut self, topic: &Topic, worker: u16, key: usize) {
+        if let Some(leavers) = self.leaving.get_mut(topic) {
+            leavers.remove(&(worker, key));
+            if leavers.is_empty() {
+                self.leaving.remove(topic);
+            }
+        }
+        let Topic { namespace, name } = topic;
         let names = &mut self.by_namespace[*namespace as usize];
         let Some(audience) = names.get_mut(name) else { return };
         audience.entry(worker).and_modify(|keys| _ = Arc::make_mut(keys).remove(&key));
@@ -110,7 +131,8 @@ impl Subscriptions {
     }
 
     fn count(&self, topic: &Topic) -> i64 {
-        self.audience(topic).map(|(_, keys)| keys.len() as i64).sum()
+        let listening: usize = self.audience(topic).map(|(_, keys)| keys.len()).sum();
+        (listening - self.leaving.get(topic).map_or(0, BTreeMap::len)) as i64
     }
 
     /// The channel itself, and then the patterns that match it.

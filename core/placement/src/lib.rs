@@ -56,5 +56,8 @@ pub use api::{Effect, Identity, PlacementView, ReplicaAssignment, RunStatus, Tun
 pub use failure_domain::zone_key;
 pub use local_map_store::{history_in, parent_in, required_version};
 pub use planner::map_query;
-pub use startup::{relocation::has_moved, sync_check};
+pub use startup::{
+    relocation::{has_moved, peers_in},
+    sync_check,
+};
 pub use tallyport_model::disk::Stop;

@@ -65,7 +65,7 @@ impl Client {
         // A resend begins at the first command that has no final reply, so that a pipeline may be longer
         // than a node will serve at once.
         let settled = RefCell::new(Vec::new());
-        self.send_until_final(&|connection| {
+        let send_rest = |connection: &mut Connection| {
             let settled = &mut *settled.borrow_mut();
             let rest = packed(commands.cmd_iter().skip(settled.len()));
             for reply in exchange_packed(connection, &rest, commands.len() - settled.len())? {
@@ -74,7 +74,15 @@ impl Client {
                 settled.push(reply);
             }
             Ok(Value::Array(std::mem::take(settled)))
-        })
+        };
+        loop {
+            let before = settled.borrow().len();
+            match self.send_until_final(&send_rest) {
+                // The timeout counts only while no command is answered.
+                Err(Error::Unsettled { .. }) if settled.borrow().len() > before => {}
+                result => return result,
+            }
+        }
     }
 
     /// Runs commands as one `MULTI` block under an ID, and so exactly once. Returns their replies.

@@ -263,6 +263,11 @@ fn reason_to_keep(dir: &Path) -> Result<Option<String>> {
 
 /// Rebuilds the damaged log of a node that is not running, from all that can still be read.
 pub fn salvage(dir: &Path) -> Result<storage::Salvaged> {
+    ensure!(
+        !storage::awaits_migration(dir)?,
+        "an earlier release wrote {}, and could not open it after this one; use that release's command",
+        dir.display()
+    );
     let describe = tallyport_node::describe_entry;
     Ok(storage::salvage(&storage::Config {
         describe,

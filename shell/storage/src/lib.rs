@@ -79,6 +79,7 @@ pub use crate::{
     evidence::BOOT_ID,
     evidence::default_run_dir,
     fresh_marker::discard_if_unused,
+    migration::unmigrated_record,
     read_probe::ReadProbe,
     salvage::{Salvaged, salvage},
 };

@@ -12,16 +12,21 @@
 mod draft;
 mod format_7;
 
-use std::{collections::BTreeMap, fs, path::PathBuf};
+use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc};
 
+use bytes::Bytes;
 use tallyport_model::{GroupId, codec::Malformed};
 
 use crate::{
     Config, OpenError,
+    config::Access,
     directory::{Directory, FORMAT},
     engine::Converted,
     fs_util,
     layout::MIGRATION,
+    log,
+    notifier::Notifier,
+    space::Space,
 };
 
 /// Each released format, oldest first, with what turns it into the next. A format that only lacks
@@ -81,6 +86,16 @@ pub(crate) fn open(config: &Config) -> Result<Directory, OpenError> {
     finish(config, &directory)?;
     tracing::info!("migrated {dir} to format {FORMAT}");
     Ok(directory)
+}
+
+/// The node's record in a directory that has yet to be migrated, which is only read.
+pub fn unmigrated_record(config: &Config) -> Result<Option<Bytes>, OpenError> {
+    let needs_no_conversion = |format| STEPS.iter().any(|it| it.0 == format && it.1.is_none());
+    let directory = Directory::open(&config.dir, needs_no_conversion)?;
+    let notifier = Arc::new(Notifier::new(config, Box::new(|_, _| {})));
+    let space = Arc::new(Space::new(config, notifier.clone()));
+    let files = log::Files::new(config, space, notifier, Access::ReadOnly);
+    Ok(log::recover(config, &directory, files)?.2)
 }
 
 /// Installs the draft of the directory's own format, which has been committed, and deletes any other.

@@ -79,6 +79,8 @@ pub(super) struct Connection<S> {
     /// The number of the first message to come since then. An earlier one that names its key is for a
     /// connection that has ended, and may be out of order or follow a gap.
     pub first_message: u64,
+    /// Whether it has been given any since, so that to pass over one would leave a hole.
+    pub has_heard: bool,
     /// Its commands in the current period of [`balance`](super::balance).
     pub recent_commands: u64,
     /// Whether it is left unread so that it can move to another worker, and when that may next be tried.
@@ -117,6 +119,7 @@ impl<S: Stream> Connection<S> {
             is_pipelining: false,
             subscribed_at: Instant(0),
             first_message: 0,
+            has_heard: false,
             recent_commands: 0,
             is_leaving: false,
             stays_until: Instant(0),

@@ -46,6 +46,7 @@ impl<S: Stream> Clients<S> {
         if self.connections[key].session.subscriptions().next().is_none() {
             self.connections[key].subscribed_at = now;
             self.connections[key].first_message = subscriptions.numbered;
+            self.connections[key].has_heard = false;
         }
         drop(subscriptions);
         self.respond(ticket, added.map_or_else(Response::Refused, |()| Response::Done));
@@ -111,12 +112,20 @@ impl<S: Stream> Clients<S> {
 
     fn deliver(&mut self, delivery: &Delivery, key: usize) {
         let Some(connection) = self.connections.get_mut(key) else { return };
-        if delivery.number < connection.first_message {
+        let is_early = delivery.number < connection.first_message;
+        if is_early && !connection.has_heard {
             return;
         }
+        let Some(message) = delivery.message.as_ref().filter(|_| !is_early) else {
+            coverage::reached("connections: a new subscriber cannot be given a held message");
+            if connection.session.subscriptions().any(|it| *it == delivery.subscription) {
+                self.close_subscriber(key);
+            }
+            return;
+        };
+        connection.has_heard = true;
         let unsent = connection.session.output().len().max(connection.session.stream_backlog());
-        if !connection.session.deliver(&delivery.subscription, &delivery.channel, &delivery.message)
-        {
+        if !connection.session.deliver(&delivery.subscription, &delivery.channel, message) {
             return;
         }
         // Subscribers that do not read must not take the memory that other clients' commands need.

@@ -121,16 +121,12 @@ impl<T> CommitOrder<T> {
         self.queue.push_back(Place::Item(item));
     }
 
-    /// Takes an item of a transaction that has committed. Says whether it is sure to go out in order, which it
-    /// may not if this node has missed the announcement, or has had it late.
-    pub fn push_for(&mut self, name: TxnName, item: T) -> bool {
+    /// Gives a transaction that has committed a place for its items. Says whether they are sure to go out in order,
+    /// which they may not if this node has missed the announcement, or has had it late.
+    pub fn take_place(&mut self, name: TxnName) -> bool {
         let known =
             self.names.get(&name).and_then(|&serial| Some((serial, self.txns.get_mut(&serial)?)));
-        let Some((serial, txn @ &mut Txn { rank: Some(rank), .. })) = known else {
-            self.push(item);
-            return false;
-        };
-        txn.items.push(item);
+        let Some((serial, txn @ &mut Txn { rank: Some(rank), .. })) = known else { return false };
         if !std::mem::replace(&mut txn.has_place, true) {
             self.queue.push_back(Place::Txn { serial, horizon: self.next_serial });
             txn.is_overtaken =
@@ -142,13 +138,18 @@ impl<T> CommitOrder<T> {
         !(txn.is_late && txn.is_overtaken)
     }
 
-    /// All that is held, in no order.
-    pub fn items(&self) -> impl Iterator<Item = &T> {
-        let plain = self.queue.iter().filter_map(|place| match place {
-            Place::Item(item) => Some(item),
-            Place::Txn { .. } => None,
-        });
-        plain.chain(self.txns.values().flat_map(|txn| &txn.items))
+    /// Takes an item of a transaction that has asked for a place.
+    pub fn push_for(&mut self, name: TxnName, item: T) {
+        let txn = self.names.get(&name).and_then(|serial| self.txns.get_mut(serial));
+        match txn.filter(|it| it.has_place) {
+            Some(txn) => txn.items.push(item),
+            None => self.push(item),
+        }
+    }
+
+    /// Whether nothing waits.
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
     }
 
     /// The transaction has no further item, whether or not it has committed.
@@ -252,7 +253,8 @@ mod tests {
                 [mark, at] => {
                     let rank = Rank { at: Timestamp((*at).into()), is_read: false };
                     order.commit(name, rank, *mark == b'!');
-                    heard.extend((!order.push_for(name, item)).then_some('?'));
+                    heard.extend((!order.take_place(name)).then_some('?'));
+                    order.push_for(name, item);
                     order.end(name);
                 }
                 _ => unreachable!(),

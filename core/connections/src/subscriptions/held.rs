@@ -1,12 +1,11 @@
 //! The messages that wait on a node for their place in the [order of commits](super::commit_order), and who gets them.
 //!
-//! A message goes to those that it counted as it came. That of a transaction also goes to those that have subscribed
-//! since, because they may have been given an earlier commit's, which came later. So a subscriber hears an unbroken
-//! end of the order, or is closed.
+//! Receivers are chosen as a message is released. So a subscription is one unbroken stretch of that order, and a
+//! subscriber that cannot be given some part of it is closed.
 
 use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    collections::{BTreeMap, btree_map::Entry},
+    sync::atomic::Ordering::Relaxed,
 };
 
 use tallyport_model::{
@@ -23,59 +22,49 @@ use crate::{
 
 /// Subscribers are closed if the messages that wait for an earlier commit take this fraction of the clients' memory.
 const HELD_DIVISOR: usize = 4;
+/// The texts that are held only in case somebody subscribes may take this fraction of it besides.
+const UNHEARD_DIVISOR: usize = 16;
 /// A gap at this time closes every subscriber.
 const ALWAYS: Instant = Instant(u64::MAX);
-
-/// The subscribers that each worker has of a channel, and of each pattern that matches it.
-type Receivers = Vec<(Topic, u16, Arc<BTreeSet<usize>>)>;
 
 #[derive(Default)]
 pub(super) struct Held {
     pub order: CommitOrder<Item>,
-    /// About the memory that the messages take.
+    /// About the memory that the messages take, apart from the texts that have counted nobody.
     bytes: usize,
+    unheard_bytes: usize,
+    /// For each channel or pattern, how many of the messages have counted its subscribers.
+    owed: BTreeMap<Topic, usize>,
     /// The messages with lower numbers came before a gap, so a later commit's may be missing. No newcomer gets them.
     sealed_below: u64,
-    /// The highest number of any message that has been released.
-    latest_released: u64,
 }
 
 pub(super) enum Item {
     Message(Message),
-    /// The response to a worker's unsubscription.
-    Confirmation(u16, Ticket),
+    /// The end of these subscriptions of a worker's connection, and the response to that.
+    Departure(Vec<Topic>, (u16, usize), Ticket),
 }
 
 pub(super) struct Message {
     channel: Topic,
-    text: Blob,
+    /// It is dropped if nobody has been counted, and it is out of order or there is no room.
+    text: Option<Blob>,
     number: u64,
-    counted: Receivers,
-    /// If it is a transaction's, how many subscriptions had ever been made when it came.
-    joined: Option<u64>,
+    /// The channel and the patterns that had subscribers when it came.
+    counted: Vec<Topic>,
 }
 
 impl Message {
-    fn bytes(&self) -> usize {
-        let each = size_of::<Delivery>() + 2 * self.channel.name.len() + self.text.len();
-        each * self.counted.len().max(1)
-    }
-
-    fn has_counted(&self, topics: &BTreeSet<&Topic>, worker: u16, key: usize) -> bool {
-        let mut own = self.counted.iter().filter(|it| it.1 == worker);
-        own.any(|(topic, _, keys)| topics.contains(topic) && keys.contains(&key))
+    /// What it adds to [`Held::bytes`], and to [`Held::unheard_bytes`].
+    fn bytes(&self) -> (usize, usize) {
+        let names: usize = self.counted.iter().map(|it| size_of::<Topic>() + it.name.len()).sum();
+        let (own, text) = (size_of::<Item>() + self.channel.name.len(), self.text.as_deref());
+        let text = text.map_or(0, <[u8]>::len);
+        if self.counted.is_empty() { (own, text) } else { (own + names + text, 0) }
     }
 }
 
 impl Subscriptions {
-    fn receivers(&self, channel: &Topic) -> Receivers {
-        let mut all = Vec::new();
-        for topic in self.matching(channel) {
-            all.extend(self.audience(&topic).map(|(&it, keys)| (topic.clone(), it, keys.clone())));
-        }
-        all
-    }
-
     fn next_number(&mut self) -> u64 {
         self.numbered += 1;
         self.numbered - 1
@@ -88,23 +77,17 @@ impl Subscriptions {
 }
 
 impl ClientLoad {
-    /// Removes some of a connection's subscriptions. Its worker is told so after every message that has counted it.
-    /// Says whether any of those is held.
-    pub(crate) fn unsubscribe(
-        &self,
-        topics: &[Topic],
-        (worker, key): (u16, usize),
-        ticket: Ticket,
-    ) -> bool {
+    /// Ends some of a connection's subscriptions, after every message that has counted it. Says whether any of
+    /// those is held.
+    pub(crate) fn unsubscribe(&self, topics: &[Topic], seat: (u16, usize), ticket: Ticket) -> bool {
         let mut subscriptions = lock(&self.subscriptions);
-        topics.iter().for_each(|topic| subscriptions.remove(topic, worker, key));
-        let (topics, order) = (BTreeSet::from_iter(topics), &mut subscriptions.held.order);
-        let is_owed =
-            |it: &Item| matches!(it, Item::Message(it) if it.has_counted(&topics, worker, key));
-        let must_wait = order.items().any(is_owed);
-        match must_wait {
-            true => order.push(Item::Confirmation(worker, ticket)),
-            false => self.notify(worker, Notice::Unsubscribed(ticket)),
+        let must_wait = topics.iter().any(|it| subscriptions.held.owed.contains_key(it));
+        if must_wait {
+            topics.iter().for_each(|topic| subscriptions.begin_leaving(topic, seat, ticket));
+            subscriptions.held.order.push(Item::Departure(topics.into(), seat, ticket));
+        } else {
+            topics.iter().for_each(|topic| subscriptions.remove(topic, seat.0, seat.1));
+            self.notify(seat.0, Notice::Unsubscribed(ticket));
         }
         must_wait
     }
@@ -116,26 +99,28 @@ impl ClientLoad {
         (channel, text): (&Topic, &Blob),
         txn: Option<TxnName>,
     ) -> i64 {
-        let counted = subscriptions.receivers(channel);
-        let count = counted.iter().map(|(.., keys)| keys.len() as i64).sum();
-        if count == 0 && txn.is_none() {
+        let mut counted = Vec::from_iter(subscriptions.matching(channel));
+        counted.retain(|it| subscriptions.count(it) > 0);
+        let count = counted.iter().map(|it| subscriptions.count(it)).sum();
+        let number = subscriptions.next_number();
+        let Held { order, bytes, unheard_bytes, owed, .. } = &mut subscriptions.held;
+        if count == 0 && txn.is_none() && order.is_empty() {
             return 0;
         }
-        let (number, joined) = (subscriptions.next_number(), txn.map(|_| subscriptions.joined));
-        let message =
-            Message { channel: channel.clone(), text: text.clone(), number, counted, joined };
-        let Held { order, bytes, .. } = &mut subscriptions.held;
-        *bytes += message.bytes();
-        let Some(name) = txn else {
-            order.push(Item::Message(message));
-            return count;
-        };
-        if !order.push_for(name, Item::Message(message)) {
+        let is_in_order = txn.is_none_or(|name| order.take_place(name));
+        let has_room = *unheard_bytes + text.len() <= self.max_buffered / UNHEARD_DIVISOR;
+        let text = (count > 0 || is_in_order && has_room).then(|| text.clone());
+        counted.iter().for_each(|topic| *owed.entry(topic.clone()).or_default() += 1);
+        let message = Message { channel: channel.clone(), text, number, counted };
+        (*bytes, *unheard_bytes) = (*bytes + message.bytes().0, *unheard_bytes + message.bytes().1);
+        match txn {
+            Some(name) => order.push_for(name, Item::Message(message)),
+            None => order.push(Item::Message(message)),
+        }
+        if !is_in_order && count > 0 {
             coverage::reached("a transaction was announced too late to be put in order");
             subscriptions.seal();
-            if count > 0 {
-                self.close_subscribers(ALWAYS);
-            }
+            self.close_subscribers(ALWAYS);
         }
         count
     }
@@ -148,7 +133,10 @@ impl ClientLoad {
         for item in released {
             match item {
                 Item::Message(message) => self.pass_on(subscriptions, message),
-                Item::Confirmation(worker, it) => self.notify(worker, Notice::Unsubscribed(it)),
+                Item::Departure(topics, seat, ticket) => {
+                    topics.iter().for_each(|it| subscriptions.finish_leaving(it, seat, ticket));
+                    self.notify(seat.0, Notice::Unsubscribed(ticket));
+                }
             }
         }
         if subscriptions.held.bytes > self.max_buffered / HELD_DIVISOR {
@@ -159,36 +147,32 @@ impl ClientLoad {
         }
     }
 
-    fn pass_on(&self, subscriptions: &mut Subscriptions, mut message: Message) {
-        let Held { bytes, sealed_below, latest_released, .. } = &mut subscriptions.held;
-        *bytes -= message.bytes();
-        *latest_released = message.number.max(*latest_released);
-        let mut counted = std::mem::take(&mut message.counted);
-        let has_newcomers = message.joined.is_some_and(|it| it < subscriptions.joined);
-        // mutant: newcomer_gets_held_messages
-        if has_newcomers && message.number >= *sealed_below {
-            let present = subscriptions.receivers(&message.channel);
-            for (topic, worker, keys) in &mut counted {
-                let stayed = present.iter().find(|it| (&it.0, it.1) == (topic, *worker));
-                stayed.into_iter().for_each(|it| *keys = Arc::new(&**keys - &*it.2));
+    fn pass_on(&self, subscriptions: &mut Subscriptions, message: Message) {
+        let Held { bytes, unheard_bytes, owed, sealed_below, .. } = &mut subscriptions.held;
+        (*bytes, *unheard_bytes) = (*bytes - message.bytes().0, *unheard_bytes - message.bytes().1);
+        for topic in message.counted {
+            if let Entry::Occupied(left) = owed.entry(topic).and_modify(|it| *it -= 1)
+                && *left.get() == 0
+            {
+                left.remove();
             }
-            let number = subscriptions.next_number();
-            self.deliver(&message, number, present);
-        } else if has_newcomers && *latest_released >= *sealed_below {
-            coverage::reached("a message from after a gap has passed one from before it");
-            self.close_subscribers(ALWAYS);
         }
-        self.deliver(&message, message.number, counted);
-    }
-
-    fn deliver(&self, message: &Message, number: u64, receivers: Receivers) {
-        for (subscription, worker, receivers) in receivers.into_iter().filter(|it| !it.2.is_empty())
-        {
-            let (channel, message) = (message.channel.name.clone(), message.text.clone());
-            let delivery =
-                Delivery { subscription, channel, message, number, receivers, next_key: 0 };
-            self.undelivered.fetch_add(delivery.bytes(), Relaxed);
-            self.notify(worker, Notice::Deliver(delivery));
+        // mutant: newcomer_gets_held_messages
+        let is_sealed = message.number < *sealed_below;
+        let number = if is_sealed { message.number } else { subscriptions.next_number() };
+        for subscription in subscriptions.matching(&message.channel) {
+            for (&worker, receivers) in subscriptions.audience(&subscription) {
+                let delivery = Delivery {
+                    subscription: subscription.clone(),
+                    channel: message.channel.name.clone(),
+                    message: message.text.clone(),
+                    number,
+                    receivers: receivers.clone(),
+                    next_key: 0,
+                };
+                self.undelivered.fetch_add(delivery.bytes(), Relaxed);
+                self.notify(worker, Notice::Deliver(delivery));
+            }
         }
     }
 

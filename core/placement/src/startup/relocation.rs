@@ -40,6 +40,13 @@ pub fn has_moved(record: Option<&[u8]>, peer: &str) -> bool {
     Record::decode(record).is_ok_and(|it| it.has_moved(peer))
 }
 
+/// The peer addresses of the other members in a node's record, unless the node has moved away from them.
+pub fn peers_in(record: Option<&[u8]>, peer: &str) -> Vec<String> {
+    let map = Record::decode(record).ok().filter(|it| !it.has_moved(peer)).and_then(|it| it.map);
+    let members = map.iter().flat_map(|map| map.members.values());
+    members.map(|it| it.profile.peer.clone()).filter(|it| !it.is_empty() && it != peer).collect()
+}
+
 pub(crate) struct Relocation {
     record: Record,
     map: Arc<ShardMap>,

@@ -193,3 +193,43 @@ fn a_subscriber_that_leaves_waits_only_for_its_own_held_messages_and_not_for_eve
         assert_eq!(prices_in(&replies) == "2" && replies.ends_with(":0\r\n"), is_released);
     }
 }
+
+#[test]
+fn a_subscription_is_one_unbroken_stretch_of_the_order_in_which_messages_are_released() {
+    let mut node = Node::new(usize::MAX);
+    let load = node.clients.load.clone();
+    let leaver = node.connect();
+    leaver.peer.send("SUBSCRIBE price\r\n");
+    serve(&mut node);
+    load.serve(&[1, 2].map(announcement));
+    load.serve(&price(2));
+    leaver.peer.send("UNSUBSCRIBE\r\n");
+    serve(&mut node);
+    let topic = Topic { namespace: Namespace::Channel, name: "price".into() };
+    assert_eq!(load.serve(&[PubSubOp::Publish(topic, "3".into())]), Some(vec![Output::Integer(0)]));
+    let newcomer = node.connect();
+    newcomer.peer.send("SUBSCRIBE price\r\n");
+    serve(&mut node);
+    load.serve(&price(1));
+    serve(&mut node);
+    assert_eq!([&leaver, &newcomer].map(|it| prices_in(&it.replies())), ["12", "123"]);
+}
+
+#[test]
+fn held_messages_that_nobody_hears_close_only_a_newcomer_to_their_channel() {
+    let mut node = Node::new(1 << 20);
+    let load = node.clients.load.clone();
+    let [bystander, newcomer] = [(); 2].map(|()| node.connect());
+    bystander.peer.send("SUBSCRIBE price\r\n");
+    serve(&mut node);
+    load.serve(&[1, 2].map(announcement));
+    load.serve(&price(2));
+    let topic = Topic { namespace: Namespace::Channel, name: "replays".into() };
+    load.serve(&vec![PubSubOp::Publish(topic, vec![b'x'; 100_000][..].into()); 20]);
+    newcomer.peer.send("SUBSCRIBE replays\r\n");
+    serve(&mut node);
+    load.serve(&price(1));
+    serve(&mut node);
+    assert!(newcomer.is_finished() && !bystander.is_finished());
+    assert_eq!(prices_in(&bystander.replies()), "12");
+}

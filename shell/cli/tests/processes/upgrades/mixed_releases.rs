@@ -14,7 +14,7 @@ use super::{
     migration::{FORMAT, data_files, format_of, set_format},
 };
 use crate::{
-    harness::{Cluster, Process, archive, eventually},
+    harness::{Cluster, Process, archive, eventually, fails, tallyport},
     session::Session,
 };
 
@@ -51,14 +51,21 @@ fn a_node_leaves_its_directory_alone_until_its_peers_of_an_earlier_release_have_
     /// The header with which 46479ff47 begins its refusal of a greeting.
     const REFUSAL: [u8; 24] = *b"TP\x13\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0";
     let mut cluster = Cluster::start(1);
+    cluster.add_node();
+    cluster.await_status("a second member", |it| it["nodes"].as_array().unwrap().len() == 2);
+    let address = cluster.host(1).replace("127.0.0.1", "127.0.0.2");
+    cluster.await_calm();
     cluster.stop(0);
+    cluster.stop(1);
     let dir = cluster.path("node1");
     set_format(&dir, FORMAT - 1);
     let before = data_files(&dir);
 
-    let address = cluster.spare_address(0);
+    assert!(
+        fails(tallyport(&format!("salvage --dir {}", dir.display()))).contains("earlier release")
+    );
+    // The first node's --join names only itself.
     let peer = TcpListener::bind(&address).unwrap();
-    cluster.add_flags(0, &format!("--join {address}"));
     cluster.restart(0);
     peer.set_nonblocking(true).unwrap();
     for _ in 0..4 {
@@ -70,6 +77,7 @@ fn a_node_leaves_its_directory_alone_until_its_peers_of_an_earlier_release_have_
         connection.write_all(&REFUSAL).unwrap();
     }
     drop(peer);
+    cluster.restart(1);
     cluster.await_calm();
     assert_eq!(format_of(&dir), FORMAT);
 }
