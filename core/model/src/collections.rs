@@ -67,6 +67,8 @@ enum Layout {
         show: fn(&Blob) -> Blob,
         footprint: fn(&[u8]) -> Option<Footprint>,
         spare_members: fn(&mut dyn Rows, bool) -> Result<Option<u64>, Reason>,
+        is_tail_full: fn(&mut dyn Rows) -> Result<bool, Reason>,
+        merge_tail: fn(&mut dyn Rows, usize) -> Result<Output, Reason>,
         tail: Option<u32>,
     },
 }
@@ -80,6 +82,8 @@ impl Definition {
             show: K::show,
             footprint: ordered::footprint::<K>,
             spare_members: ordered::spare_members::<K>,
+            is_tail_full: ordered::is_tail_full::<K>,
+            merge_tail: ordered::merge_tail::<K>,
             tail: K::TAIL,
         };
         Definition { type_name: K::TYPE_NAME, has_values: true, layout }
@@ -182,6 +186,14 @@ impl CollectionKind {
         match self.definition().layout {
             Layout::Hashed => Ok(rows.count().checked_sub(1)),
             Layout::Ordered { spare_members, .. } => spare_members(rows, removes),
+        }
+    }
+
+    /// See [`OrderedKind::is_tail_full`]. The collection must exist.
+    pub fn is_tail_full(self, rows: &mut dyn Rows) -> Result<bool, Reason> {
+        match self.definition().layout {
+            Layout::Hashed => Ok(false),
+            Layout::Ordered { is_tail_full, .. } => is_tail_full(rows),
         }
     }
 

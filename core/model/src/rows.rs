@@ -4,6 +4,7 @@
 //! storage engine and catch-up therefore know nothing of transactions. Row names are private to
 //! their group, except for [how they begin](names).
 
+pub mod compact;
 pub mod names;
 pub mod packed;
 mod share;

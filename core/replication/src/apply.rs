@@ -5,13 +5,14 @@
 //! textbook's state machine, this one decodes nothing: it gathers entries into checkpoints for the
 //! engine. While the engine is too far behind, entries wait in the log instead.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{borrow::Cow, collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use tallyport_model::{
     Instant,
     consistency::Consistency,
     disk::{Applied, DiskOp, Entry, EntryKind, Position},
+    rows::compact,
     verify,
 };
 
@@ -155,13 +156,18 @@ impl Applier {
         match kind {
             EntryKind::Rows if body.is_empty() => {}
             EntryKind::Rows => {
+                // mutant: compact_entry_is_expanded
+                let body = match compact::expand(body) {
+                    Cow::Borrowed(_) => body.clone(),
+                    Cow::Owned(plain) => plain.into(),
+                };
                 next.bytes += body.len();
                 self.applied_this_tick += body.len();
                 self.unstored_bytes += body.len();
                 if let Some(warm_up) = &mut self.warm_up {
                     warm_up.push((index, body.clone()));
                 }
-                next.bodies.push(body.clone());
+                next.bodies.push(body);
             }
             EntryKind::Membership => return Some((index, Some(body.clone()))),
         }

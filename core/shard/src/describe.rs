@@ -10,7 +10,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     collections::CollectionKind,
     request::Receipt,
-    rows::{Change, Changes},
+    rows::{Change, Changes, compact},
 };
 
 use crate::{
@@ -23,7 +23,7 @@ type Lines<'a> = &'a mut dyn FnMut(Arguments);
 
 /// Gives `line` each write in the body of a log entry. Strings are quoted, and escaped as Rust's bytes are.
 pub fn describe(body: &[u8], line: Lines) {
-    for change in Changes::decode(body) {
+    for change in Changes::decode(&compact::expand(body)) {
         match change {
             Ok(change) if describe_change(change, line).is_ok() => {}
             Ok(change) => line(format_args!("UNKNOWN {change:?}")),

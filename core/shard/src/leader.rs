@@ -20,7 +20,10 @@ use tallyport_model::{
     leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
     records::{Outgoing, Resolved, ToShardRef},
-    rows::{MAX_ENTRY_BYTES, Query, Row},
+    rows::{
+        MAX_ENTRY_BYTES, Query, Row,
+        compact::{self, MAX_PLAIN_BYTES},
+    },
     verify,
 };
 
@@ -425,9 +428,14 @@ impl Leader {
         self.close_split_batch();
         self.txn_records.note_key_count(self.cache.key_count);
         self.txn_records.close_page(now, &mut self.outbox);
-        let (id, batch) = (self.outbox.open_batch(), self.outbox.take_batch());
+        let (id, mut batch) = (self.outbox.open_batch(), self.outbox.take_batch());
         self.follow_split_batch(&batch);
         self.log_queue.note_proposed(id, batch.len(), &self.outbox, now);
+        // mutant: large_entry_is_compacted
+        if batch.len() > MAX_PLAIN_BYTES.get() {
+            tallyport_model::coverage::reached("an entry is logged in the compact form");
+            batch = compact::compact(&batch).into();
+        }
         assert!(batch.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes", batch.len());
         batch
     }
@@ -587,6 +595,7 @@ impl Leader {
                 "{attempt:?} is resolved and still holds"
             );
         }
+        self.intents.verify_commits()?;
         self.verify_deadline()?;
         self.txn_records.verify()
     }

@@ -62,3 +62,4 @@ pub use mvcc::cache::prefetch::Prefetch;
 pub use split::{SplitOrder, child::Child, cut_in, keeps_rows_of};
 pub use transferee_warm_up::Standby;
 pub use txn::records::{commits_in, drops_in};
+pub use txn::upkeep::merges_in;

@@ -76,6 +76,8 @@ pub(crate) mod cost {
 
     /// The most that one request may log in one shard, apart from its record and its receipt.
     pub const MAX_CHANGE_BYTES: usize = 32 << 20;
+    /// The most that a commit logs and records beyond that, to put the collections that it shares in order.
+    pub const MAX_MERGE_BYTES: Threshold = Threshold::new(4 << 20, 700);
     /// The most that one shard returns for one request, so that the reply fits in a message.
     pub const MAX_OUTPUT_BYTES: usize = 32 << 20;
     /// One record of history keeps no more old values than this. A few bytes of request can delete any amount.
@@ -158,6 +160,8 @@ pub(crate) mod plan_loan {
     pub const MAX_LENT_BYTES: usize = 16 << 10;
     /// Late writes are in the anchor's record, and in the message to each participant.
     pub const MAX_LATE_BYTES: usize = 32 << 10;
+    /// The most that they may log and record. Each lender keeps this much of its own limit for them.
+    pub const MAX_LATE_CHANGE_BYTES: usize = 1 << 20;
 }
 
 /// For `eval/plan/memo.rs`.
@@ -190,6 +194,14 @@ pub(crate) mod plan_spent {
     pub const FEW_DIGITS: usize = 256;
     /// Once such sums have had this many digits in all, any further sum fails.
     pub const MAX_DIGITS: usize = 1 << 20;
+}
+
+/// For `eval/plan/vote.rs`.
+pub(crate) mod vote {
+    /// No fewer keys that are loaded to be deleted come to `BULK_DELETION_BYTES`. Stored intents depend on this.
+    pub const FEWEST_STEPS_IN_BULK: usize = 8;
+    /// A counter that others share may have gained so many digits by the time of the commit.
+    pub const GROWTH_PER_STEP: usize = 20;
 }
 
 /// For `eval/plan.rs`.
@@ -518,7 +530,7 @@ pub(crate) mod members {
     /// A write weighs one more for each time that it has this many bytes, its key's name included.
     pub const BYTES_PER_WEIGHT: usize = 512;
     /// A longer element or member is written under a lock on the whole key, and so is any of a key with a longer name.
-    /// The longest tail can then be merged in one log entry.
+    /// So a note is small.
     pub const MAX_ELEMENT_BYTES: usize = 2 << 10;
     pub const MAX_KEY_BYTES: usize = 512;
 }
@@ -730,7 +742,7 @@ pub(crate) mod parent {
     /// How long the first try refuses intents on both halves. Each further try is twice as long, up to a limit.
     pub const FIRST_CLOSING: Duration = Duration::from_millis(20);
     pub const MAX_DOUBLINGS: u32 = 6;
-    /// A cut waits while the open intents that it would carry are larger than this.
+    /// A cut waits while the open intents that it would carry, or the late writes that it would copy, are larger than this.
     pub const MAX_CARRIED_BYTES: usize = 4 << 20;
     pub const SWEEP_ROWS: Threshold = Threshold::new(1024, 6);
 }
@@ -965,7 +977,6 @@ pub(crate) mod wound_wait {
 
 // What these limits assume of each other.
 const _: () = {
-    assert!(entries::MAX_FULL_BYTES + cost::MAX_CHANGE_BYTES <= entries::LIMIT_BYTES);
     assert!(loans::MAX_LOAN_BYTES <= loans::ALL_LOANS_BYTES);
     assert!(split_copy::MAX_LAG_AT_CUT <= split_copy::MAX_LAG);
 };

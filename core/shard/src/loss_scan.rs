@@ -28,7 +28,7 @@ use tallyport_model::{
         AttemptState, Audit, AuditRequest, Finding, PartState, TxnOutcome, TxnSummary,
         clauses::{MAX_WRITES, abridge, as_clause, show},
     },
-    rows::{Change, Changes, Row},
+    rows::{Change, Changes, Row, compact},
     split::Session,
     step::{LateWrites, Op, Step},
     stored::StoredCommit,
@@ -170,7 +170,7 @@ impl LogScan {
         if !is_committed && self.committed_marks.is_none() {
             self.committed_marks = Some(self.marks()?);
         }
-        for change in Changes::decode(entry) {
+        for change in Changes::decode(&compact::expand(entry)) {
             match change? {
                 Change::Put { row, value } | Change::Create { row, value }
                     if row.starts_with(row_keys::TXN_RECORDS) =>
@@ -266,7 +266,7 @@ impl LogScan {
         };
         // The sweep after a cut writes the same row again.
         let is_uncut = self.ownership()?.shards() <= child.0;
-        Ok(is_uncut && Changes::decode(entry).flatten().any(names_child))
+        Ok(is_uncut && Changes::decode(&compact::expand(entry)).flatten().any(names_child))
     }
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
@@ -279,8 +279,8 @@ impl LogScan {
         let mut stood = HashMap::default();
         // Whether the next intent to be deleted goes to a child, and so has not ended.
         let mut is_carried = false;
-        let mut late_writes = HashMap::default();
-        for change in Changes::decode(entry) {
+        let (mut late_writes, entry) = (HashMap::default(), compact::expand(entry));
+        for change in Changes::decode(&entry) {
             let change = change?;
             let (row, value) = match change {
                 Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),

@@ -392,6 +392,11 @@ pub fn row_overhead(key: &[u8]) -> usize {
     key.len() + 20
 }
 
+/// At least what it takes to log a field's new value, and to record that in history.
+pub fn changed_bytes(key: &[u8], field: &[u8], value: Option<&[u8]>) -> usize {
+    row_overhead(key) + 32 + 2 * (field.len() + value.map_or(0, <[u8]>::len))
+}
+
 /// Most parts have a fixed size, and once this is inlined those are copied without a call.
 #[inline(always)]
 fn join(parts: &[&[u8]]) -> RowName {

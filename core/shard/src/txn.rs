@@ -22,3 +22,4 @@ pub mod records;
 pub mod reservations;
 mod resolve;
 mod status;
+pub mod upkeep;

@@ -21,7 +21,7 @@ use tallyport_model::{
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Role, ShardMap},
     protocol::{Attempt, Refusal, ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
-    rows::{Change, Changes},
+    rows::{Change, Changes, compact},
     step::UnixMillis,
 };
 use tallyport_node::{Config, Input, Stop, Worker};
@@ -701,12 +701,14 @@ fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, 
         }
         _ => return,
     };
-    for change in bodies.into_iter().flat_map(|body| Changes::decode(body)) {
+    let bodies = Vec::from_iter(bodies.into_iter().map(|body| compact::expand(body)));
+    for change in bodies.iter().flat_map(|body| Changes::decode(body)) {
         if let Ok(Change::Put { row, value } | Change::Create { row, value }) = change {
             let mut commits = tallyport_shard::commits_in(row, value);
             for (key, at) in tallyport_shard::expiries_in(row, value) {
                 commits.push((history.saw_expiry(&key, at, wall, now), at));
             }
+            history.merges.extend(tallyport_shard::merges_in(row, value));
             for (attempt, at) in commits.into_iter().filter(|_| is_fact) {
                 history.saw_commit(attempt, at, now);
             }

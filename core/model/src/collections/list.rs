@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Access, CollectionKind, FieldKey, Footprint, OrderedKind, Rows, ordered,
-    tail::{self, Turn, UNDATED},
+    tail::{self, MERGED_AT_ONCE, Turn, UNDATED},
     try_each,
 };
 use crate::{
@@ -157,16 +157,23 @@ impl OrderedKind for List {
         let from = tail::end_of(TAIL_PLACE, rows.version());
         // mutant: restored_tail_is_merged_first
         let is_ahead = notes > 0 && !rows.range(&from..&end, 1)?.is_empty();
-        Ok((notes < LONGEST_TAIL.get() as u64 && !is_ahead).then_some(0))
+        Ok((!is_ahead).then_some(0))
+    }
+
+    fn is_tail_full(ends: &Ends, rows: u64) -> bool {
+        ends.tail_length(rows) >= LONGEST_TAIL.get() as u64
+    }
+
+    fn merge_tail(ends: &mut Ends, rows: &mut dyn Rows, most: usize) -> Result<usize, Reason> {
+        let mut elements = Elements::of(ends, rows)?;
+        let count = elements.merge_tail(UNDATED.at, most)?;
+        *ends = elements.ends();
+        Ok(count)
     }
 
     fn run(step: ListStep, ends: &mut Ends, rows: &mut dyn Rows) -> Result<Output, Reason> {
-        // Only a backup that was tampered with has other ends, with which positions could overflow.
-        if ends.first.unsigned_abs() > 1 << 61 || ends.length > rows.count() {
-            return Err(Reason::Error);
-        }
         let notes = ends.tail_length(rows.count());
-        let mut elements = Elements { all: ends.first..ends.first + ends.length as i64, rows };
+        let mut elements = Elements::of(ends, rows)?;
         let output = match (step, elements.rows.turn()) {
             (ListStep::Append(element), turn @ (Turn::Ahead(_) | Turn::Late)) => {
                 coverage::reached("an element is left in a list's tail");
@@ -175,18 +182,18 @@ impl OrderedKind for List {
                     && (is_long(notes)
                         || notes > 0 && notes.is_multiple_of(WORTH_MERGING.get() as u64))
                 {
-                    elements.merge_tail(settled)?;
+                    elements.merge_tail(settled, MERGED_AT_ONCE.get())?;
                 }
                 elements.rows.add_note(element).map(|()| Output::Nil)?
             }
             (step, _) => {
                 if notes > 0 {
-                    elements.merge_tail(UNDATED.at)?;
+                    elements.merge_tail(UNDATED.at, usize::MAX)?;
                 }
                 elements.run(step)?
             }
         };
-        *ends = Ends { first: elements.all.start, length: length(&elements.all) as u64 };
+        *ends = elements.ends();
         Ok(output)
     }
 
@@ -242,7 +249,19 @@ struct Elements<'a> {
     rows: &'a mut dyn Rows,
 }
 
-impl Elements<'_> {
+impl<'a> Elements<'a> {
+    fn of(ends: &Ends, rows: &'a mut dyn Rows) -> Result<Self, Reason> {
+        // Only a backup that was tampered with has other ends, with which positions could overflow.
+        if ends.first.unsigned_abs() > 1 << 61 || ends.length > rows.count() {
+            return Err(Reason::Error);
+        }
+        Ok(Elements { all: ends.first..ends.first + ends.length as i64, rows })
+    }
+
+    fn ends(&self) -> Ends {
+        Ends { first: self.all.start, length: length(&self.all) as u64 }
+    }
+
     fn run(&mut self, step: ListStep) -> Result<Output, Reason> {
         let is_missing = self.all.is_empty();
         if !is_missing && matches!(step, ListStep::Rotate(..) | ListStep::Trim(..)) {
@@ -297,9 +316,10 @@ impl Elements<'_> {
         })
     }
 
-    /// Gives their positions to the elements of the tail that are dated no later than this.
-    fn merge_tail(&mut self, through: Timestamp) -> Result<(), Reason> {
-        let notes = tail::read(TAIL_PLACE, through, self.rows)?;
+    /// Gives their positions to at `most` so many elements of the tail, which are dated no later than this.
+    fn merge_tail(&mut self, through: Timestamp, most: usize) -> Result<usize, Reason> {
+        self.rows.set_merging(true);
+        let notes = tail::read(TAIL_PLACE, through, most, self.rows)?;
         self.rows.set_quiet(true);
         notes.iter().try_for_each(|(_, element)| self.push(Side::Right, element.clone()))?;
         tail::finish_merge(notes, self.rows)

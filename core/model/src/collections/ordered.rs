@@ -55,14 +55,28 @@ pub trait OrderedKind {
         None
     }
 
-    /// How many members can go while one is sure to stay, or nothing if no more writers may share the
-    /// collection now. Unless one of them `removes` any, zero will do.
+    /// How many members can go while one is sure to stay, or nothing if no write may leave a note in the
+    /// tail now. Unless one of them `removes` any, zero will do.
     fn spare_members(
         _header: &mut Self::Header,
         _rows: &mut dyn Rows,
         _removes: bool,
     ) -> Result<Option<u64>, Reason> {
         Ok(None)
+    }
+
+    /// Whether the tail is so long that no more writers may share a collection that has so many rows.
+    fn is_tail_full(_header: &Self::Header, _rows: u64) -> bool {
+        false
+    }
+
+    /// Merges the first notes of the tail, at `most` so many, and counts them.
+    fn merge_tail(
+        _header: &mut Self::Header,
+        _rows: &mut dyn Rows,
+        _most: usize,
+    ) -> Result<usize, Reason> {
+        Ok(0)
     }
 
     /// Runs a step. It must pass on any error from `rows`. A step that fails changes nothing.
@@ -150,6 +164,9 @@ pub trait Rows {
 
     /// While this is on, any step may set rows, and that does not count as a write of the key.
     fn set_quiet(&mut self, is_quiet: bool);
+
+    /// While this is on, the step goes through what others have left in the tail, and its request does not pay.
+    fn set_merging(&mut self, is_merging: bool);
 }
 
 /// As [`Iterator::try_for_each`], but it goes on after an item that lacks a row, so that the rows of
@@ -219,12 +236,20 @@ pub enum CollectionOp {
         /// The row's value.
         value: Blob,
     },
+    /// Merges the first notes of the [tail](super::tail), and counts them. Only a leader makes this, for itself.
+    MergeTail {
+        /// The kind that the key must be of, unless it is missing.
+        kind: CollectionKind,
+        /// The most notes to merge.
+        most: u32,
+    },
 }
 
 impl CollectionOp {
     /// The kind that the key must be of, unless it is missing.
     pub fn kind(&self) -> CollectionKind {
-        let (CollectionOp::Step { kind, .. } | CollectionOp::CopyRow { kind, .. }) = self;
+        use CollectionOp::*;
+        let (Step { kind, .. } | CopyRow { kind, .. } | MergeTail { kind, .. }) = self;
         *kind
     }
 
@@ -233,6 +258,7 @@ impl CollectionOp {
         match self {
             CollectionOp::Step { access, .. } => *access,
             CollectionOp::CopyRow { .. } => Access::Write,
+            CollectionOp::MergeTail { .. } => Access::Remove,
         }
     }
 
@@ -241,19 +267,19 @@ impl CollectionOp {
         match self {
             CollectionOp::Step { step, .. } => step.len(),
             CollectionOp::CopyRow { row, value, .. } => row.len() + value.len(),
+            CollectionOp::MergeTail { .. } => 0,
         }
     }
 
     /// Runs it on the rows of a collection of its kind. One that no kind could have made fails.
     pub fn run(&self, rows: &mut dyn Rows) -> Result<Output, Reason> {
-        let Layout::Ordered { run, .. } = self.kind().definition().layout else {
+        let Layout::Ordered { run, merge_tail, .. } = self.kind().definition().layout else {
             return Err(Reason::Error);
         };
         match self {
             CollectionOp::Step { step, .. } => run(step, rows),
-            CollectionOp::CopyRow { kind, .. } if rows.kind().is_some_and(|it| it != *kind) => {
-                Err(Reason::WrongType)
-            }
+            _ if rows.kind().is_some_and(|kind| kind != self.kind()) => Err(Reason::WrongType),
+            CollectionOp::MergeTail { most, .. } => merge_tail(rows, *most as usize),
             CollectionOp::CopyRow { row, value, .. } => {
                 rows.set(FieldKey::parse(row).ok_or(Reason::Error)?, Some(value.clone()))?;
                 Ok(Output::Nil)
@@ -272,11 +298,32 @@ pub(super) fn run<K: OrderedKind>(step: &[u8], rows: &mut dyn Rows) -> Result<Ou
         Some(other) if other != K::KIND => return Err(Reason::WrongType),
         _ => {}
     }
-    let access = K::access(&step);
+    with_header::<K>(K::access(&step), rows, |header, rows| K::run(step, header, rows))
+}
+
+pub(super) fn merge_tail<K: OrderedKind>(
+    rows: &mut dyn Rows,
+    most: usize,
+) -> Result<Output, Reason> {
+    with_header::<K>(Access::Remove, rows, |header, rows| {
+        let count = K::merge_tail(header, rows, most)?;
+        if count > 0 {
+            rows.touch();
+        }
+        Ok(Output::Integer(count as i64))
+    })
+}
+
+#[inline]
+fn with_header<K: OrderedKind>(
+    access: Access,
+    rows: &mut dyn Rows,
+    run: impl FnOnce(&mut K::Header, &mut dyn Rows) -> Result<Output, Reason>,
+) -> Result<Output, Reason> {
     let stored = rows.get(&FieldKey::at(HEADER_PLACE))?;
     let before = header_of::<K>(stored.as_deref())?;
     let mut header = before.clone();
-    let output = K::run(step, &mut header, rows)?;
+    let output = run(&mut header, rows)?;
     if !access.writes() && header == before {
         return Ok(output);
     }
@@ -308,6 +355,11 @@ pub(super) fn spare_members<K: OrderedKind>(
 ) -> Result<Option<u64>, Reason> {
     let mut header = header_of::<K>(rows.get(&FieldKey::at(HEADER_PLACE))?.as_deref())?;
     K::spare_members(&mut header, rows, removes)
+}
+
+pub(super) fn is_tail_full<K: OrderedKind>(rows: &mut dyn Rows) -> Result<bool, Reason> {
+    let header = header_of::<K>(rows.get(&FieldKey::at(HEADER_PLACE))?.as_deref())?;
+    Ok(K::is_tail_full(&header, rows.count()))
 }
 
 pub(super) fn member<K: OrderedKind>(row: &FieldKey) -> Option<&[u8]> {

@@ -79,6 +79,10 @@ impl OrderedKind for SortedSet {
         Ok(if removes { Tree { header, rows }.size_with_tail()?.checked_sub(1) } else { Some(0) })
     }
 
+    fn merge_tail(header: &mut Header, rows: &mut dyn Rows, most: usize) -> Result<usize, Reason> {
+        Tree { header, rows }.merge_tail(most)
+    }
+
     fn run(
         step: SortedSetStep,
         header: &mut Header,
@@ -87,7 +91,7 @@ impl OrderedKind for SortedSet {
         let mut tree = Tree { header, rows };
         if step.needs_order() && !tree.is_plain_set() {
             // mutant: order_needs_tail
-            tree.merge_tail()?;
+            tree.merge_tail(usize::MAX)?;
         }
         let number = |count: u64| Output::Integer(count as i64);
         let text = |score: Option<Score>| score.map_or(Output::Nil, |it| Output::String(it.text()));

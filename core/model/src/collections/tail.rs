@@ -7,12 +7,15 @@
 //!
 //! A collection is its other rows, with its notes merged into them in order. Any step that depends on the order
 //! merges them first, in its own view of the rows. If its transaction then writes the key, that is stored too.
+//! A tail that is too long for that is merged [in parts](super::CollectionOp::MergeTail), by commits of its own.
 
 use super::{FieldKey, Rows, try_each};
 use crate::{Blob, Threshold, Timestamp, coverage, history::Position, step::Reason};
 
 /// Notes are looked for in so many rows at first, since a page of rows is loaded for that.
 const FIRST_LOOK: Threshold = Threshold::new(16, 2);
+/// A merge that may be partial takes so many notes. Those of a list then log less than 2 MiB.
+pub const MERGED_AT_ONCE: Threshold = Threshold::new(256, 3);
 /// The position of the notes of a transaction that has yet to commit. They come after all others.
 pub const UNDATED: Position = Position { at: Timestamp(u64::MAX), tag: 0 };
 
@@ -47,36 +50,39 @@ pub(super) fn end_of(place: u32, at: Timestamp) -> FieldKey {
     row(place, Position::end_of(at), 999)
 }
 
-/// The notes that are dated no later than `through`, in order.
-pub(super) fn read(
+/// The first notes that are dated no later than `through`, in order, and at `most` so many.
+pub fn read(
     place: u32,
     through: Timestamp,
+    most: usize,
     rows: &mut dyn Rows,
 ) -> Result<Vec<(FieldKey, Blob)>, Reason> {
     let end = &match through == UNDATED.at {
         true => FieldKey::at(u64::from(place) + 1),
         false => end_of(place, through),
     };
-    let mut wanted = FIRST_LOOK.get();
+    let mut wanted = FIRST_LOOK.get().min(most);
     let mut notes = rows.range(&FieldKey::at(place.into())..end, wanted)?;
-    while let Some((last, _)) = notes.get(wanted - 1) {
-        wanted *= 8;
+    while let Some((last, _)) = notes.last().filter(|_| notes.len() == wanted && wanted < most) {
+        wanted = (8 * wanted).min(most);
         notes.extend(rows.range(&last.successor()..end, wanted - notes.len())?);
     }
     Ok(notes)
 }
 
-/// Deletes the notes that a step has [quietly](Rows::set_quiet) merged, and ends the quiet.
+/// Deletes the notes that a step has [quietly](Rows::set_quiet) merged, ends the merge, and counts them.
 pub(super) fn finish_merge(
     notes: Vec<(FieldKey, Blob)>,
     rows: &mut dyn Rows,
-) -> Result<(), Reason> {
+) -> Result<usize, Reason> {
+    let count = notes.len();
     if !notes.is_empty() {
         coverage::reached("a collection's tail is merged");
     }
     try_each(notes, |(row, _)| rows.set(row, None).map(drop))?;
     rows.set_quiet(false);
-    Ok(())
+    rows.set_merging(false);
+    Ok(count)
 }
 
 #[cfg(test)]

@@ -23,6 +23,11 @@ impl Threshold {
         Threshold { normal, small }
     }
 
+    /// The value that a server uses.
+    pub const fn normal(self) -> usize {
+        self.normal
+    }
+
     /// The value in use on this thread.
     #[inline]
     pub fn get(self) -> usize {

@@ -12,6 +12,7 @@ mod order;
 mod spent;
 mod timed;
 mod trial;
+pub mod vote;
 pub mod writes;
 
 use std::{cell::RefCell, collections::BTreeMap};
@@ -41,6 +42,7 @@ use self::{
 };
 use crate::{
     eval::{
+        ordered::Purpose,
         plan::writes::{Effects, Writes},
         sample::Draws,
     },
@@ -87,6 +89,7 @@ struct Extras {
     replaced: Vec<(KeyId, Blob)>,
     /// For each key, by its place, how the plan's commit stands to the others on it. All are last if it is empty.
     turns: Vec<Turn>,
+    bulk: vote::Bulk,
 }
 
 /// What a plan's steps would do.
@@ -140,6 +143,7 @@ impl Plan {
                 has_script_ops,
                 replaced: Vec::new(),
                 turns: Vec::new(),
+                bulk: vote::Bulk::Open,
             }));
         }
         plan.keys().for_each(|key| cache.pin(key));
@@ -319,13 +323,14 @@ impl Plan {
         let fault = self
             .excess()
             .is_none()
-            .then(|| self.run(cache, Spent::new(false), is_settled).err())??;
+            .then(|| self.run(cache, Spent::new(Purpose::Vote), is_settled).err())??;
         matches!(fault.reason, Reason::Guard | Reason::Watch).then_some(fault)
     }
 
     /// Runs the chosen steps on the newest values, changing nothing.
     pub fn evaluate(
         &self,
+        purpose: Purpose,
         cache: &Cache,
         chosen: impl Fn(&Step, KeyId) -> bool,
     ) -> Result<Evaluation, StepError> {
@@ -336,14 +341,21 @@ impl Plan {
         {
             return Err(too_large);
         }
-        let (mut evaluation, outputs) = self.run(cache, Spent::new(false), chosen)?;
+        let (mut evaluation, outputs) = self.run(cache, Spent::new(purpose), chosen)?;
         if self.has_script_ops() {
             self.check_times(&evaluation, cache)?;
         }
         // mutant: outputs_in_order
         evaluation.outputs = Order::restore(self.order(), outputs);
-        let is_too_large = self.is_too_large_to_log(&evaluation, cache.records_history, cache);
-        if is_too_large { Err(too_large) } else { Ok(evaluation) }
+        match self.changed_bytes(&evaluation, cache.records_history, cache) {
+            bytes if bytes > MAX_CHANGE_BYTES => Err(too_large),
+            // The script's session can tell whether its writes fit.
+            // mutant: lender_keeps_room
+            bytes if bytes + self.room_for_late_writes() > MAX_CHANGE_BYTES => {
+                Err(StepError { reason: Reason::Outdated, position: 0 })
+            }
+            _ => Ok(evaluation),
+        }
     }
 
     /// Each key that the evaluation writes, with what it becomes.
@@ -355,21 +367,22 @@ impl Plan {
         self.keys.iter().copied().zip(&evaluation.overlays).filter(|(_, overlay)| overlay.written)
     }
 
-    /// Whether its rows, and its record if it is to have one, could be too much for one log entry.
+    /// Whether its commit would be too much for one log entry, if that had a record.
     #[inline]
-    pub fn is_too_large_to_log(
-        &self,
-        evaluation: &Evaluation,
-        is_recorded: bool,
-        cache: &Cache,
-    ) -> bool {
+    pub fn is_too_large_to_record(&self, evaluation: &Evaluation, cache: &Cache) -> bool {
+        self.changed_bytes(evaluation, true, cache) + self.room_for_late_writes() > MAX_CHANGE_BYTES
+    }
+
+    /// At least what its rows take in a log entry, with its record if it is to have one.
+    #[inline]
+    fn changed_bytes(&self, evaluation: &Evaluation, is_recorded: bool, cache: &Cache) -> usize {
         let written = || self.written(evaluation).map(|(key, overlay)| (&cache[key], overlay));
         let mut bytes: usize = written().map(|(key, overlay)| overlay.logged_bytes(key)).sum();
         if is_recorded {
             bytes += MAX_OLD_VALUE_BYTES.get();
             bytes += written().map(|(key, new)| new.recorded_bytes(key)).sum::<usize>();
         }
-        bytes > MAX_CHANGE_BYTES
+        bytes
     }
 
     /// By how much the evaluation would shrink the keys' values.
@@ -379,11 +392,10 @@ impl Plan {
             .sum()
     }
 
-    /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
-    /// have kept what it changes as it was, so they log no more than the evaluation allowed for.
+    /// Runs the writes of an intent. They cannot fail, and do [what its vote has measured](vote).
     pub fn replay(&self, cache: &Cache) -> Evaluation {
         let writes = |step: &Step, _| step.op.writes() && !matches!(step.op, Op::Keyspace(_));
-        let replayed = self.run(cache, Spent::new(true), writes);
+        let replayed = self.run(cache, Spent::unlimited(Purpose::Commit), writes);
         replayed.expect("an intent's writes stay possible").0
     }
 
@@ -396,6 +408,7 @@ impl Plan {
     ) -> Result<(Evaluation, Vec<Output>), StepError> {
         let mut overlays = self.overlays(cache);
         self.fit_to_keys(&mut overlays, cache);
+        self.note_sharing(&mut overlays, cache);
         let turns = self.extras.iter().flat_map(|extras| &extras.turns);
         overlays.iter_mut().zip(turns).for_each(|(overlay, &turn)| overlay.turn = turn);
         let (mut outputs, mut size, mut deduced) = (Vec::new(), 0, Vec::new());
@@ -487,7 +500,7 @@ impl Plan {
         let mut overlays: Overlays = rewound.collect::<Option<_>>()?;
         // A block may try out its writes in a read, so these too must know what was not loaded.
         self.fit_to_keys(&mut overlays, cache);
-        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::new(false));
+        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
         for (number, (step, &place)) in self.steps.iter().zip(&self.places).enumerate() {
             let key = &cache[self.keys[place as usize]];
             let has_room = size <= MAX_OUTPUT_BYTES;

@@ -247,7 +247,7 @@ impl History {
         evaluation: &Evaluation,
         ctx: &mut Context,
     ) {
-        if !self.is_recording() && plan.is_too_large_to_log(evaluation, true, ctx.cache) {
+        if !self.is_recording() && plan.is_too_large_to_record(evaluation, ctx.cache) {
             let settings = &mut self.settings;
             settings.unrecordable.retain(|other| ctx.intents.contains(other));
             // mutant: unrecordable_intent

@@ -21,7 +21,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Blob, Clock, Instant, Slot, Timestamp,
+    Blob, Clock, Instant, Timestamp,
     codec::Malformed,
     coverage,
     protocol::{Attempt, Refusal, WriteResult},
@@ -37,7 +37,7 @@ use crate::{
         Plan,
         writes::{Effects, Writes},
     },
-    history::{History, Origin},
+    history::History,
     limits::backup_pin::MAX_HOLD_BACK,
     locks::{LockId, LockTable, Mode},
     mvcc::{
@@ -46,7 +46,7 @@ use crate::{
         header,
     },
     row_keys::{self, Space},
-    txn::records::{EXPIRY_INCARNATION, Record},
+    txn::{records::EXPIRY_INCARNATION, upkeep},
 };
 
 /// Finds the keys that are overdue, and keeps the requests that must not yet see theirs. The leader runs
@@ -142,23 +142,9 @@ pub fn finish_expiry(
             let expiry = Expiry { time, at: stamp.at, seen_from: stamp.at, version: key.version };
             ctx.cache.census.note_expiry(id, expiry, ctx.outbox);
         }
-        // Every shard's expiries have one incarnation, so in the feed the slot tells them apart.
-        let incarnation = u64::from(Slot::of(&plan.steps[0].key).0) << 48;
-        let origin = Origin::here(Attempt { incarnation, ..attempt });
-        history.apply_writes(origin, writes, stamp, clock, ctx);
-        // Like every commit it leaves a record, so the log says what was deleted, and when.
-        let outputs = [Output::String(plan.steps[0].key.clone())];
-        let (result, unresolved) =
-            (Ok(WriteResult { at: stamp.at, outputs: outputs.into() }), Default::default());
-        let record = Record {
-            result,
-            anchor: Slot(0),
-            unresolved,
-            receipt: None,
-            keeper: None,
-            first_start: None,
-        };
-        ctx.txn_records.decide(attempt, record, ctx.outbox);
+        let key = &plan.steps[0].key;
+        let outputs = [Output::String(key.clone())];
+        upkeep::commit((attempt, key), (writes, &outputs), stamp, history, clock, ctx);
     } else if expiry_times(plan, ctx.cache).any(|at| ctx.cache.expiry_index.may_have_reported(at)) {
         // A pin or a count would take the key for deleted.
         coverage::reached("the time becomes doubtful while an overdue key is loaded");

@@ -5,7 +5,8 @@
 //!
 //! - **Large changes**: an intent, a commit or a page of a restore. Each is measured before it is
 //!   made and refused above [`MAX_CHANGE_BYTES`], and is made only while the batch is not
-//!   [full](EntrySize::is_full). So at most one takes the batch past that mark.
+//!   [full](EntrySize::is_full). So at most one takes the batch past that mark. An intent's commit is
+//!   [measured by its Prepare](crate::eval::plan::vote), and may add [`MAX_MERGE_BYTES`].
 //! - **Small notes**: refusals, aborts and marks, of a few dozen bytes each. They go on when the
 //!   batch is full, because other shards wait for them. Should they take it to its
 //!   [limit](EntrySize::is_at_limit), messages are dropped as the network might drop them.
@@ -16,7 +17,7 @@ use crate::{
     Tuning,
     eval::plan::{Evaluation, Plan},
     limits::{
-        cost::MAX_CHANGE_BYTES,
+        cost::{MAX_CHANGE_BYTES, MAX_MERGE_BYTES},
         entries::{
             LEAST_FOR_RECORDS, LIMIT_BYTES, MAX_FULL_BYTES, MAX_OUTCOME_BYTES, SMALL_REPLY_BYTES,
         },
@@ -26,7 +27,9 @@ use crate::{
     txn::records::TxnRecords,
 };
 
-const _: () = assert!(MAX_FULL_BYTES + MAX_CHANGE_BYTES + MAX_OUTCOME_BYTES < LIMIT_BYTES);
+const _: () = assert!(
+    MAX_FULL_BYTES + MAX_CHANGE_BYTES + MAX_MERGE_BYTES.normal() + MAX_OUTCOME_BYTES < LIMIT_BYTES
+);
 
 /// The size of the open batch at one moment.
 #[derive(Clone, Copy)]

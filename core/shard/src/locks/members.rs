@@ -98,6 +98,11 @@ impl Members {
         self.has_footprint && !self.needs_whole
     }
 
+    /// If so, and they write it, how many members they may remove.
+    pub fn sharing(&self) -> Option<u16> {
+        (self.may_share() && self.claim.writes()).then_some(self.claim.removals)
+    }
+
     /// Whether they can share it with those who hold it now. It fails if it cannot tell without rows that are
     /// not in memory.
     pub fn may_narrow(&self, (id, key): (KeyId, &Key), locks: &LockTable) -> Result<bool, Reason> {
@@ -105,16 +110,16 @@ impl Members {
         Ok(self.may_share() && (is_read || self.has_room(locks.claims_on(id), key)?))
     }
 
-    /// Replaces the request for the whole key, if it [may](Members::may_narrow).
+    /// Replaces the request for the whole key, if it [may](Members::may_narrow). Returns whether it has.
     pub fn narrow(
         mut self,
         (id, key): (KeyId, &Key),
         locks: &LockTable,
         requests: &mut Vec<LockRequest>,
-    ) -> Result<(), Reason> {
+    ) -> Result<bool, Reason> {
         let writes = self.claim.weight > 0;
         if !self.may_narrow((id, key), locks)? {
-            return Ok(());
+            return Ok(false);
         }
         coverage::reached("a collection is locked by its members");
         let place = requests.iter().position(|it| it.lock.key == id).expect("every key is locked");
@@ -128,7 +133,7 @@ impl Members {
             let lock = LockId { key: id, field: Some(name.clone()) };
             requests.insert(place, LockRequest::new(lock, Mode::unshared(*writes)));
         }
-        Ok(())
+        Ok(true)
     }
 
     fn has_room(&self, mut claims: Claim, key: &Key) -> Result<bool, Reason> {

@@ -74,6 +74,10 @@ pub struct Overlay {
     /// How its commit stands to others that share the collection, and how many notes it has added to the [tail].
     pub turn: Turn,
     pub notes: u16,
+    /// If its steps could all leave notes, how many members they may remove.
+    pub sharing: Option<u16>,
+    /// Whether they have left a note although it was their turn, and nobody else is sure to merge it.
+    pub owes_merge: bool,
 }
 
 impl Overlay {
@@ -93,6 +97,8 @@ impl Overlay {
             pool: None,
             turn: Turn::Last,
             notes: 0,
+            sharing: None,
+            owes_merge: false,
         }
     }
 

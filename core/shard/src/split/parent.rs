@@ -272,6 +272,11 @@ impl Leader {
         if self.split_obstacle(now).is_some() || self.batch_is_full() {
             return;
         }
+        // The cut's entry would be too large. Those records go as soon as their participants have answered.
+        // mutant: cut_bounds_late_writes
+        if !self.txn_records.has_few_late_writes(MAX_CARRIED_BYTES) {
+            return;
+        }
         let mut ledger = Outbox::default();
         if self.intents.can_divide_at(slots.start, &self.cache) {
             self.intents.copy_from(slots.start, &self.cache, &mut ledger, MAX_CARRIED_BYTES);

@@ -4,6 +4,7 @@
 
 mod carry;
 mod loose;
+mod measure;
 mod pushes;
 mod row;
 
@@ -25,7 +26,7 @@ pub use self::row::decode_row;
 use super::context::TxnContext;
 use crate::{
     Tuning,
-    eval::plan::{Draft, FlatSteps, Plan},
+    eval::plan::{Draft, FlatSteps, Plan, vote},
     ids::{BatchId, KeyId},
     limits::intents::{MAX_SPARE, STALLED_AFTER},
     locks::{HolderStatus, LockHolder, LockId, LockRequest, LockTable, Mode, Owner},
@@ -44,6 +45,8 @@ pub struct Intents {
     unlogged: VecDeque<(BatchId, Attempt, Timestamp)>,
     /// At the last sweep, an inherited intent had yet to lose patience with its anchor.
     is_patient: bool,
+    /// The first commit that has logged more than its Prepare allowed for, with both sizes.
+    overrun: Option<(Attempt, usize, usize)>,
 }
 
 /// An attempt's durable claim on its keys in this shard.
@@ -54,6 +57,8 @@ pub struct Intent {
     /// Its steps, unless it has a plan. One that was made from a draft gets that only if it must wait.
     pub(super) flat: FlatSteps,
     pub(super) plan: Option<Box<Plan>>,
+    /// The most that its commit may log, unless it was inherited or has only basic steps.
+    most_logged: Option<usize>,
     /// If it is part of a batch and has [loose] keys, its other keys.
     pub(super) tied: TiedKeys,
     patience: Patience,
@@ -149,7 +154,8 @@ impl Intent {
         if self.plan.is_none() {
             coverage::reached("a flat intent is given a plan");
             let id = self.flat.receipt.map(|id| cache[id].name.clone());
-            let plan = Plan::new(self.flat.steps.to_vec(), id.as_ref(), cache);
+            let mut plan = Plan::new(self.flat.steps.to_vec(), id.as_ref(), cache);
+            plan.choose_bulk(false);
             self.unpin(cache);
             // mutant: planned_intent_sorts_locks
             self.requests.sort_by_key(|it| (Some(it.lock.key) == plan.receipt, it.lock.key));
@@ -386,13 +392,14 @@ impl Intents {
     pub(super) fn log_plan(
         &mut self,
         new: NewIntent,
-        (plan, requests): (Plan, Vec<LockRequest>),
+        (mut plan, requests, most_logged): (Plan, Vec<LockRequest>, usize),
         (arrived, soonest): (Instant, Option<UnixMillis>),
         clock: &Clock,
         ctx: &mut TxnContext,
     ) {
         let mut intent = self.begin(new, clock.now(), ctx.outbox.open_batch(), ctx.tuning);
-        intent.soonest = soonest;
+        (intent.soonest, intent.most_logged) = (soonest, Some(most_logged));
+        plan.settle(ctx.cache);
         // mutant: guard_intent/2
         (intent.plan, intent.requests) = (Some(Box::new(plan)), requests);
         ctx.locks.grant(&intent.holder, &intent.requests, clock.now());
@@ -413,6 +420,8 @@ impl Intents {
         // mutant: guard_intent
         draft.keep(steps, &mut intent.flat, &mut intent.requests);
         intent.flat.receipt = receipt;
+        intent.most_logged =
+            draft.measured.map(|bytes| vote::most_logged_bytes(bytes, steps.len()));
         intent.flat.keys.iter().for_each(|&key| ctx.cache.pin(key));
         receipt.into_iter().for_each(|key| ctx.cache.pin(key));
         // mutant: flat_intent_holds
@@ -463,7 +472,8 @@ impl Intents {
         coverage::reached("a new leader inherits an intent");
         let (first_start_ts, anchor, participant, steps, id, coordinator, far_id, tied) =
             decode_row(row)?;
-        let plan = Plan::new(steps, id.as_ref(), ctx.cache);
+        let mut plan = Plan::new(steps, id.as_ref(), ctx.cache);
+        row::chosen_bulk(row).into_iter().for_each(|choice| plan.choose_bulk(choice));
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let (txn_meta, coordinator) =
             (TxnMeta { attempt, first_start_ts, anchor }, coordinator.into());
@@ -508,7 +518,7 @@ impl Intents {
         (intent.coordinator, intent.arrived) = (coordinator, arrived);
         (intent.logged_in, intent.logged_at) = (logged_in, 0);
         intent.far_id.set(far_id);
-        intent.tied = tied;
+        (intent.tied, intent.most_logged) = (tied, None);
         intent
     }
 }
@@ -522,6 +532,7 @@ impl Intent {
             participant: Slot(0),
             flat: FlatSteps::default(),
             plan: None,
+            most_logged: None,
             tied: None,
             patience: Patience::Untried,
             is_awaited: false,
@@ -569,6 +580,7 @@ impl Intent {
                 anchor: _,
                 participant: _,
                 flat: _,
+                most_logged: _,
                 tied: _,
                 requests: _,
                 holder: _,

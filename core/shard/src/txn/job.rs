@@ -14,11 +14,13 @@
 //! | [`outcome`] | what it logs and answers, when it runs or is refused |
 //! | [`scripts`], [`script_time`] | working out the plan of a job that has scripts |
 //! | [`expire`] | the jobs that delete overdue keys |
+//! | [`merge`] | the jobs that merge long tails |
 
 mod advance;
 mod begin;
 mod expire;
 mod locking;
+mod merge;
 mod outcome;
 mod precedence;
 mod script_state;
@@ -106,6 +108,14 @@ enum Task {
         asker: Slot,
     },
     Expire(Finder),
+    MergeTail,
+}
+
+impl Task {
+    /// Whether the leader has begun it for itself, so that nobody is told how it goes.
+    fn is_upkeep(&self) -> bool {
+        matches!(self, Task::Expire(_) | Task::MergeTail)
+    }
 }
 
 impl Job {
@@ -186,7 +196,10 @@ impl Job {
         // mutant: participant_floor
         !matches!(
             self.task,
-            Task::FinalizeOutcome(None) | Task::CheckReceipt { .. } | Task::Expire(_)
+            Task::FinalizeOutcome(None)
+                | Task::CheckReceipt { .. }
+                | Task::Expire(_)
+                | Task::MergeTail
         ) && txn_records.is_forgotten(self.attempt)
     }
 
@@ -200,6 +213,7 @@ impl Job {
                 (Action::FinalizeOutcome, self.plan.id(cache))
             }
             Task::Expire(_) => (Action::Expire, None),
+            Task::MergeTail => (Action::Decide, None),
         };
         self.plan.enter(action, self.attempt, id)
     }

@@ -504,6 +504,13 @@ impl TxnRecords {
         ledger.put(row_keys::MARKS, &marks);
     }
 
+    /// Whether the records that a cut would copy have no more than so many bytes of late writes.
+    pub fn has_few_late_writes(&self, mut most: usize) -> bool {
+        let unresolved = self.owing_pages().flat_map(|it| self.pages.unresolved(it));
+        let mut sizes = unresolved.filter_map(|(_, it)| Some(it.late_writes()?.size()));
+        sizes.all(|size| most.checked_sub(size).inspect(|&left| most = left).is_some())
+    }
+
     /// Has the participants of the copies that were kept under a slot from `end` on answer to `first`.
     pub fn readdress_copies(&mut self, end: Slot, first: Slot) {
         for position in Vec::from_iter(self.owing_pages().flat_map(|it| self.pages.positions(it))) {

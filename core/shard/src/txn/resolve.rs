@@ -168,6 +168,8 @@ impl Leader {
             return;
         }
         let mut evaluation = plan.replay(&self.cache);
+        self.intents.note_replayed(&intent, plan.logged_bytes(&evaluation, &self.cache));
+        self.start_owed_merges(plan, &evaluation, clock);
         let writes = plan.writes(&mut evaluation, &intent.requests, &mut self.cache);
         self.apply_commit(&intent, writes, commit, clock);
         self.intents.release_intent(attempt, intent, txn_context!(self));

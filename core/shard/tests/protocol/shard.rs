@@ -7,7 +7,7 @@ use tallyport_model::{
     Address, Blob, Clock, Message,
     protocol::ToShard,
     records::{Recipient, ToShardRef},
-    rows::{Changes, Query, Range, Row},
+    rows::{Changes, Query, Range, Row, compact},
     split,
 };
 use tallyport_shard::{Effect, Leader, LoadId, Tuning};
@@ -203,7 +203,7 @@ impl Shard {
 }
 
 pub fn apply(rows: &mut BTreeMap<Blob, Blob>, batch: &[u8]) {
-    for change in Changes::decode(batch) {
+    for change in Changes::decode(&compact::expand(batch)) {
         change.expect("batches decode").apply(rows);
     }
 }

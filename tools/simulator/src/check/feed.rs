@@ -204,7 +204,7 @@ impl<'a> FeedCheck<'a> {
         Ok(())
     }
 
-    /// Checks that it is all of one commit, and returns that commit's call, or else is an abort.
+    /// Checks that it is all of one commit, and returns that commit's call, or else is an abort or the merge of a tail.
     fn check_transaction(
         &mut self,
         transaction: &'a Transaction,
@@ -223,6 +223,12 @@ impl<'a> FeedCheck<'a> {
             _ => Position::of(commit.attempt, commit.at) == *position,
         };
         let Some(commit) = self.commits.get(&position.at).into_iter().flatten().find(is_it) else {
+            if let ([own], None) = (&keys[..], receipt)
+                && self.replay.history.merges.contains(&(own.key.clone(), position.at))
+            {
+                let value = self.replay.keys[&own.key].value_at(position.at);
+                return check_changes(transaction, &own.key, (value, value)).map(|()| None);
+            }
             let is_abort = matches!(outcome, Some(Outcome::Aborted(_) | Outcome::Stopped(_)))
                 && keys.is_empty();
             ensure!(is_abort, WholeFeed, "{transaction:?} never committed");
@@ -235,23 +241,7 @@ impl<'a> FeedCheck<'a> {
         let named = self.replay.keys_of(call);
         ensure!(keys.iter().all(|it| named.contains(&it.key)), WholeFeed, "{keys:?} has others");
         for key in named {
-            let (old, new) = self.replay.keys[key].around(commit.at, commit.call);
-            let own = || keys.iter().filter(|it| it.key == *key);
-            let replay = |tail| own().try_fold(old.clone(), |value, it| apply(value, it, tail));
-            // The model does not know how many of a list's last elements were in its tail.
-            let merged = own().flat_map(|it| &it.changes).filter(|it| leaves_tail(it).is_some());
-            let (merged, most) =
-                (merged.count(), if let Value::List(all) = old.bare() { all.len() } else { 0 });
-            let mut longer = (merged + 1..=most).take_while(|_| merged > 0).map(replay);
-            let replayed = replay(merged)
-                .filter(|it| it == new)
-                .or_else(|| longer.find(|it| it.as_ref() == Some(new))?)
-                .or_else(|| replay(merged));
-            ensure!(
-                replayed.as_ref() == Some(new),
-                WholeFeed,
-                "{transaction:?} takes {key:?} from {old:?} to {replayed:?}, and not {new:?}"
-            );
+            check_changes(transaction, key, self.replay.keys[key].around(commit.at, commit.call))?;
         }
         Ok(Some(commit.call))
     }
@@ -303,6 +293,27 @@ impl<'a> FeedCheck<'a> {
         };
         call.id().is_some() || self.replay.keys_of(call).into_iter().any(changes)
     }
+}
+
+/// Checks that a transaction's changes take a key from one value to the other.
+fn check_changes(transaction: &Transaction, key: &Blob, (old, new): (&Value, &Value)) -> Verdict {
+    let own = || transaction.keys.iter().filter(|it| it.key == *key);
+    let replay = |tail| own().try_fold(old.clone(), |value, it| apply(value, it, tail));
+    // The model does not know how many of a list's last elements were in its tail.
+    let merged = own().flat_map(|it| &it.changes).filter(|it| leaves_tail(it).is_some());
+    let (merged, most) =
+        (merged.count(), if let Value::List(all) = old.bare() { all.len() } else { 0 });
+    let mut longer = (merged + 1..=most).take_while(|_| merged > 0).map(replay);
+    let replayed = replay(merged)
+        .filter(|it| it == new)
+        .or_else(|| longer.find(|it| it.as_ref() == Some(new))?)
+        .or_else(|| replay(merged));
+    ensure!(
+        replayed.as_ref() == Some(new),
+        WholeFeed,
+        "{transaction:?} takes {key:?} from {old:?} to {replayed:?}, and not {new:?}"
+    );
+    Ok(())
 }
 
 /// What a consumer makes of a key, unless one of the changes does not fit it. If it is a list, so many

@@ -1,8 +1,8 @@
 //! A sorted set's [tail]: the changes to members that its tree has yet to take.
 //!
 //! A member's row is always up to date. A commit that is [late](Turn::Late) leaves a note in place of changing
-//! the tree, and the next one that is not merges all the notes. So the tree's rows are written in the order of
-//! timestamps, and the tail is never longer than the writes that were open together.
+//! the tree, and the next one that is not merges all the notes, unless that would log too much. So the tree's rows
+//! are written in the order of timestamps.
 
 use serde::{Deserialize, Serialize};
 
@@ -50,18 +50,22 @@ impl Tree<'_> {
         if changes.is_empty() {
             return Ok(());
         }
-        self.edit_after_tail(&changes)
+        self.edit_after_tail(usize::MAX, &changes).map(drop)
     }
 
-    pub fn merge_tail(&mut self) -> Result<(), Reason> {
-        self.edit_after_tail(&[])
+    /// Merges at `most` so many notes, and counts them.
+    pub fn merge_tail(&mut self, most: usize) -> Result<usize, Reason> {
+        self.edit_after_tail(most, &[])
     }
 
-    /// One pass through the tree takes the tail, and then these changes.
-    fn edit_after_tail(&mut self, changes: &[Note]) -> Result<(), Reason> {
+    /// One pass through the tree takes so many notes of the tail, and then these changes.
+    fn edit_after_tail(&mut self, most: usize, changes: &[Note]) -> Result<usize, Reason> {
+        self.rows.set_merging(true);
         // If the tail must be loaded, the root comes with it.
         let notes =
-            tail::read(TAIL_PLACE, UNDATED.at, self.rows).inspect_err(|_| _ = self.size())?;
+            tail::read(TAIL_PLACE, UNDATED.at, most, self.rows).inspect_err(|_| _ = self.size())?;
+        // The request pays for a pass that is mostly its own.
+        self.rows.set_merging(notes.len() >= changes.len());
         let mut edits = Vec::with_capacity(2 * (notes.len() + changes.len()));
         for (_, note) in &notes {
             edits.extend(Note::parse(note)?.edits());
@@ -74,7 +78,10 @@ impl Tree<'_> {
 
     /// How many members there are.
     pub fn size_with_tail(&mut self) -> Result<u64, Reason> {
-        let (size, notes) = (self.size(), tail::read(TAIL_PLACE, UNDATED.at, self.rows));
+        self.rows.set_merging(true);
+        let (size, notes) =
+            (self.size(), tail::read(TAIL_PLACE, UNDATED.at, usize::MAX, self.rows));
+        self.rows.set_merging(false);
         notes?.iter().try_fold(size?, |size, (_, note)| {
             let Note { old, new, .. } = Note::parse(note)?;
             Ok((size + u64::from(new.is_some())).saturating_sub(old.is_some().into()))

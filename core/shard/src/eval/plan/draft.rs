@@ -23,9 +23,15 @@ pub use self::edits::Exit;
 use super::{Spent, load, need::Need};
 use crate::{
     Engine,
-    eval::plan::writes::{Effects, Writes},
+    eval::{
+        ordered::Purpose,
+        plan::writes::{Effects, Writes},
+    },
     ids::KeyId,
-    limits::plan_draft::{MAX_BYTES, MAX_LOADS, MAX_STEPS, SPARE_KEYS},
+    limits::{
+        cost::MAX_MERGE_BYTES,
+        plan_draft::{MAX_BYTES, MAX_LOADS, MAX_STEPS, SPARE_KEYS},
+    },
     locks::{LockRequest, LockTable, Members, add_requests},
     mvcc::{
         cache::Cache,
@@ -63,6 +69,8 @@ pub struct Draft {
     basic_steps: usize,
     /// The work of the steps that are not basic, if there are any.
     spent: Option<Box<Spent>>,
+    /// What the steps log, if there are any such.
+    pub measured: Option<usize>,
 }
 
 /// The steps of an intent that was made from a draft, and their keys, which it pins.
@@ -165,10 +173,16 @@ impl Draft {
     }
 
     /// Narrows those locks to the [members](Members) of collections, unless rows must be loaded to tell.
+    /// It also gives up if the steps have left notes in a key that they cannot share, since their commit may have to
+    /// merge its tail, and that has not been measured.
     #[inline(never)]
     pub fn narrow_locks(&mut self, cache: &Cache, locks: &LockTable) -> Option<()> {
-        let mut all = self.members.drain(..).zip(&self.keys);
-        all.try_for_each(|(it, &id)| it.narrow((id, &cache[id]), locks, &mut self.requests).ok())
+        let mut all = self.members.drain(..).zip(&self.keys).zip(&self.overlays);
+        all.try_for_each(|((members, &id), overlay)| {
+            let is_shared = members.narrow((id, &cache[id]), locks, &mut self.requests).ok()?;
+            // mutant: unshared_merge_is_measured
+            (is_shared || overlay.notes == 0).then_some(())
+        })
     }
 
     /// What the steps do, under these locks or else under the draft's own.
@@ -218,7 +232,7 @@ impl Draft {
         self.overlays.clear();
         self.members.clear();
         self.places.clear();
-        self.spent = None;
+        (self.spent, self.measured) = (None, None);
     }
 
     #[cold]
@@ -314,7 +328,8 @@ impl Draft {
             op => Need::of(op),
         };
         self.provide(need, id, cache, engine)?;
-        let spent = self.spent.get_or_insert_with(|| Box::new(Spent::new(is_replay)));
+        let new = if is_replay { Spent::unlimited } else { Spent::new };
+        let spent = self.spent.get_or_insert_with(|| Box::new(new(Purpose::Trial)));
         let (overlay, mut loads) = (&mut self.overlays[place], 0);
         let output = loop {
             let output = spent.run(overlay, &cache[id], &owned, &cache.cost);
@@ -327,7 +342,8 @@ impl Draft {
                 cache.load_at_once(id, &part, engine)?;
             }
         };
-        spent.rows.deduced.is_empty().then_some(())?;
+        let has_merged_little = spent.rows.merged_bytes() <= MAX_BYTES.min(MAX_MERGE_BYTES.get());
+        (spent.rows.deduced.is_empty() && has_merged_little).then_some(())?;
         let output = output.as_ref().map(|output| output.view()).map_err(|&reason| reason);
         let Draft { outputs, fault, bytes, .. } = self;
         note(step, output, is_replay, (outputs, fault, bytes))
@@ -349,10 +365,11 @@ impl Draft {
     }
 
     #[inline(always)]
-    fn finish(&self, cache: &Cache) -> Option<()> {
+    fn finish(&mut self, cache: &Cache) -> Option<()> {
         CpuCost::Step.count_many(self.basic_steps);
         cache.cost.charge(self.basic_steps, self.bytes);
-        (self.spent.is_none() || self.logged_bytes(cache) <= 2 * MAX_BYTES).then_some(())
+        self.measured = self.spent.is_some().then(|| self.logged_bytes(cache));
+        (self.measured <= Some(2 * MAX_BYTES)).then_some(())
     }
 
     #[cold]

@@ -8,6 +8,7 @@ use tallyport_model::{
 
 use super::{Spent, need::Need};
 use crate::{
+    eval::ordered::Purpose,
     ids::KeyId,
     limits::{cost::MAX_OUTPUT_BYTES, glance::MAX_GLANCED_ROWS},
     mvcc::{cache::Cache, overlay::Overlay},
@@ -16,7 +17,7 @@ use crate::{
 /// The step's output on the key's newest value. There is none unless all that it needs is in memory and
 /// takes about `room` bytes at most. A plan must then run it, which knows how to load and to make room.
 pub fn glance(step: &Step, id: KeyId, room: usize, cache: &Cache) -> Option<Output> {
-    let (key, mut spent) = (&cache[id], Spent::new(false));
+    let (key, mut spent) = (&cache[id], Spent::new(Purpose::Glance));
     match Need::of(&step.op) {
         // Such a step finds out for itself which rows it lacks. It begins with most of its limits spent.
         Need::Rows { .. } => {

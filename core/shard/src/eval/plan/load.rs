@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Engine,
-    eval::{edit, probe, sample::Draws},
+    eval::{edit, ordered::Purpose, probe, sample::Draws},
     ids::KeyId,
     limits::{
         cost::MAX_OUTPUT_BYTES,
@@ -28,8 +28,8 @@ use crate::{
         fields::MAX_PACKED_FIELDS,
         ordered::MAX_LACKED_ROWS,
         plan_load::{
-            BULK_DELETION_BYTES, LARGE_READ_BYTES, LOAD_BATCH_BYTES, LOAD_BATCH_ROWS,
-            MAX_WHOLE_LOAD_BYTES, MAX_WHOLE_LOAD_FIELDS, MEMORY_PER_REPLY_BYTE, ROOM_PER_OUTPUT,
+            LARGE_READ_BYTES, LOAD_BATCH_BYTES, LOAD_BATCH_ROWS, MAX_WHOLE_LOAD_BYTES,
+            MAX_WHOLE_LOAD_FIELDS, MEMORY_PER_REPLY_BYTE, ROOM_PER_OUTPUT,
         },
         plan_need::COPIES_OF_AN_EDIT,
         sample::MAX_DRAWN,
@@ -189,21 +189,6 @@ impl Plan {
             })
             && bytes <= LARGE_READ_BYTES.get()
     }
-
-    /// Whether the steps delete or replace so much that all but the smallest hashes should go
-    /// [whole](is_deleted_whole). The heads of those keys cannot change while an intent holds them.
-    #[inline]
-    pub(super) fn deletes_in_bulk(&self, cache: &Cache) -> bool {
-        // No few keys that are loaded to be deleted come to so much.
-        if self.steps.len() < 8 {
-            return false;
-        }
-        let deleted = self.steps_with_keys().filter(|(step, id)| {
-            matches!(Need::of(&step.op), Need::Deletion) && !cache.is_huge(*id)
-        });
-        let memory = deleted.map(|(_, id)| need::memory_for_all(&cache[id].value));
-        memory.sum::<usize>() > BULK_DELETION_BYTES.get()
-    }
 }
 
 /// A plan that has something to load, or may be over its limits.
@@ -361,8 +346,12 @@ impl Loader<'_> {
             return wave;
         }
         let is_replay = matches!(limits, Limits::Replay);
-        let (mut overlays, mut spent) = (self.plan.overlays(cache), Spent::new(is_replay));
+        let new = if is_replay { Spent::unlimited } else { Spent::new };
+        let (mut overlays, mut spent) = (self.plan.overlays(cache), new(Purpose::Trial));
         self.plan.fit_to_keys(&mut overlays, cache);
+        if !matches!(limits, Limits::Read { .. }) {
+            self.plan.note_sharing(&mut overlays, cache);
+        }
         let (mut asked, mut bytes) = (HashSet::default(), 0);
         let (mut tried, mut last) = (0, None);
         for (number, (step, place, _)) in self.needs_from(0).enumerate() {

@@ -17,9 +17,9 @@ use crate::{
     cost::Cost,
     eval::sample::Draws,
     ids::KeyId,
-    limits::plan_loan::{MAX_LATE_BYTES, MAX_LENT_BYTES, MAX_LENT_ROWS},
+    limits::plan_loan::{MAX_LATE_BYTES, MAX_LATE_CHANGE_BYTES, MAX_LENT_BYTES, MAX_LENT_ROWS},
     mvcc::{cache::Cache, fields::Fields, header::Value, key::Key, overlay::Overlay},
-    row_keys::Space,
+    row_keys::{self, Space},
 };
 
 /// Whether a value is small enough to be lent. Its copy names the key for each row.
@@ -67,12 +67,14 @@ struct Loan {
     key: Key,
     overlay: Overlay,
     usage: Use,
+    /// What it would take to log and record that the rows of the copy are deleted, which the overlay does not show.
+    copied_bytes: usize,
 }
 
 impl Loans {
     /// Rebuilds the copies among the outputs of a Decide, unless one is malformed.
     pub fn of(outputs: OutputsRef, cost: &Cost) -> Option<Loans> {
-        let mut loans = Loans { keys: Vec::new(), spent: Spent::new(false), writes: Steps::new() };
+        let mut loans = Loans { keys: Vec::new(), spent: Spent::default(), writes: Steps::new() };
         for output in outputs {
             let OutputRef::Steps(copy) = output else { continue };
             let mut steps = StepsRef::check(copy).ok()?.iter().map(|step| step.to_step());
@@ -83,7 +85,10 @@ impl Loans {
             for step in steps {
                 loans.spent.run(&mut overlay, &key, &step, cost).ok()?;
             }
-            loans.keys.push(Loan { key, overlay, usage: lend.loan()? });
+            let row = row_keys::changed_bytes(&key.name, &[], None);
+            let copied_bytes = overlay.value.fields() * row + 2 * overlay.value.bytes();
+            overlay.written = false;
+            loans.keys.push(Loan { key, overlay, usage: lend.loan()?, copied_bytes });
         }
         Some(loans)
     }
@@ -94,7 +99,7 @@ impl Loans {
 
     /// The output of a step on one of these keys, unless only a session can make that step.
     pub fn run(&mut self, step: &Step, cost: &Cost) -> Option<Output> {
-        let Loan { key, overlay, usage } =
+        let Loan { key, overlay, usage, .. } =
             self.keys.iter_mut().find(|it| it.key.name == step.key)?;
         // What is drawn depends on how the key's rows were loaded.
         let is_unfit = matches!(step.op, Op::Keyspace(_)) || Draws::of_step(&step.op).is_some();
@@ -118,6 +123,17 @@ impl Loans {
             }
             Err(reason) => Some(Output::Failed(reason)),
         }
+    }
+
+    /// Whether what the steps have written fits in the room that each lender has kept. A step names its key
+    /// once, and the log names it for each row.
+    pub fn fit_at_lenders(&self) -> bool {
+        let written = self.keys.iter().filter(|loan| loan.overlay.written);
+        let bytes = written.map(|Loan { key, overlay, copied_bytes, .. }| {
+            let edited = 2 * overlay.edited().map_or(0, <[u8]>::len);
+            copied_bytes + edited + overlay.logged_bytes(key) + overlay.recorded_bytes(key)
+        });
+        bytes.sum::<usize>() <= MAX_LATE_CHANGE_BYTES
     }
 
     /// What the steps have written, if any key was lent.
@@ -176,7 +192,7 @@ impl Plan {
             steps.extend(late.iter().filter(|it| *it.key() == *step.key).map(|it| it.to_step()));
         }
         let id = self.receipt.map(|id| cache[id].name.clone());
-        std::mem::replace(self, Plan::new(steps, id.as_ref(), cache)).finish(cache);
+        self.replace_keeping_choices(Plan::new(steps, id.as_ref(), cache), cache);
         true
     }
 }

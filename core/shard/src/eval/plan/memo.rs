@@ -7,7 +7,7 @@ use tallyport_model::{Timestamp, coverage, step::Output};
 
 use super::{Plan, Spent};
 use crate::{
-    eval::ordered::RowWork,
+    eval::ordered::{Purpose, RowWork},
     limits::plan_memo::MAX_BYTES,
     mvcc::{header::Value, key::Key, overlay::Overlay, undo_log::Chain},
 };
@@ -71,6 +71,10 @@ impl Plan {
         if overlay.turn != memo.overlay.turn {
             return None;
         }
+        let is_measured_as_notes = overlay.sharing.is_some() && spent.rows.purpose == Purpose::Vote;
+        if is_measured_as_notes || overlay.sharing != memo.overlay.sharing {
+            return None;
+        }
         if !is_newest || memo.state != state_of(key) || spent.rows.rows > 0 {
             return None;
         }
@@ -79,8 +83,9 @@ impl Plan {
             return None;
         }
         coverage::reached("a step's trial stands for its evaluation");
-        let is_replay = spent.rows.is_replay;
-        (*overlay, spent.rows) = (memo.overlay, RowWork { is_replay, ..memo.work });
+        let RowWork { is_replay, purpose, .. } = spent.rows;
+        (*overlay, spent.rows) = (memo.overlay, memo.work);
+        (spent.rows.is_replay, spent.rows.purpose) = (is_replay, purpose);
         Some(memo.output)
     }
 }

@@ -1,13 +1,14 @@
 //! Running steps within the limits on one request's work.
 //!
-//! Every run of a request's steps goes through here, trials included, so none can outlast those limits.
+//! Every run of a request's steps goes through here, trials included, so none can outlast those limits. Only an
+//! intent's replay has none, since its shard has voted.
 
 use tallyport_model::step::{KeyspaceOp, Op, Output, Reason, Step, WriteOp};
 
 use crate::{
     cost::Cost,
     eval::{
-        ordered::{self, RowWork},
+        ordered::{self, Purpose, RowWork},
         probe,
     },
     keyspace::steps::Keyspace,
@@ -33,8 +34,21 @@ pub struct Spent {
 
 impl Spent {
     #[inline]
-    pub fn new(is_replay: bool) -> Spent {
-        Spent { rows: RowWork { is_replay, ..RowWork::default() }, ..Spent::default() }
+    pub fn new(purpose: Purpose) -> Spent {
+        Spent { rows: RowWork::new(purpose, false), ..Spent::default() }
+    }
+
+    /// For the writes of an intent, which no limit may refuse.
+    #[inline]
+    pub fn unlimited(purpose: Purpose) -> Spent {
+        Spent { rows: RowWork::new(purpose, true), ..Spent::default() }
+    }
+
+    /// Every limit of this file is asked about through here.
+    #[inline]
+    fn check(&self, is_spent: bool) -> Result<(), Reason> {
+        // mutant: replay_has_no_limits
+        if is_spent && !self.rows.is_replay { Err(Reason::TooLarge) } else { Ok(()) }
     }
 
     /// Runs a step, and charges the turn for all that it went through or copied.
@@ -46,9 +60,7 @@ impl Spent {
         step: &Step,
         cost: &Cost,
     ) -> Result<Output, Reason> {
-        if self.returned > MAX_OUTPUT_BYTES && !self.rows.is_replay {
-            return Err(Reason::TooLarge);
-        }
+        self.check(self.returned > MAX_OUTPUT_BYTES)?;
         if let Op::Collection(op) = &step.op {
             let RowWork { rows, bytes, draws, .. } = self.rows;
             let output = ordered::run(op, overlay, key, &mut self.rows);
@@ -84,8 +96,8 @@ impl Spent {
         op: KeyspaceOp,
         keyspace: Keyspace,
     ) -> Option<Result<Output, Reason>> {
-        if self.effort > MAX_EFFORT {
-            return Some(Err(Reason::TooLarge));
+        if let Err(reason) = self.check(self.effort > MAX_EFFORT) {
+            return Some(Err(reason));
         }
         let (output, work) = keyspace.run(op)?;
         self.effort += work as u64;
@@ -105,11 +117,9 @@ impl Spent {
         }
         let effort = overlay.effort(&step.op);
         let terms = digits_added(&step.op, overlay, key);
-        let is_spent = self.built > MAX_CHANGE_BYTES
-            || terms.is_some() && self.digits > MAX_DIGITS && !self.rows.is_replay;
-        if is_spent || effort > 0 && self.effort > MAX_EFFORT {
-            return Err(Reason::TooLarge);
-        }
+        self.check(self.built > MAX_CHANGE_BYTES)?;
+        self.check(terms.is_some() && self.digits > MAX_DIGITS)?;
+        self.check(effort > 0 && self.effort > MAX_EFFORT)?;
         self.effort = self.effort.saturating_add(effort);
         let edited = |overlay: &Overlay| overlay.edited().map_or(0, <[u8]>::len);
         let before = edited(overlay);

@@ -24,7 +24,7 @@ pub struct Trial {
 
 impl Trial {
     pub fn new() -> Trial {
-        Trial { keys: HashMap::default(), spent: Spent::new(false), cost: Cost::default() }
+        Trial { keys: HashMap::default(), spent: Spent::default(), cost: Cost::default() }
     }
 
     /// What the steps so far have cost.

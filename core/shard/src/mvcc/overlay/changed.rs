@@ -11,6 +11,7 @@ use crate::{limits::changed::MAX_LISTED, mvcc::fields::Name, row_keys::FieldKey}
 
 type Change = (FieldKey, Option<Blob>);
 
+#[derive(Clone)]
 pub enum ChangedFields {
     Few(SmallVec<[Change; 1]>),
     Many(BTreeMap<FieldKey, Option<Blob>>),

@@ -83,7 +83,7 @@ impl Intents {
         let old = intent.make_plan(ctx.cache);
         let kept = old.steps.iter().filter(|step| tied.contains(&step.key));
         let plan = Plan::new(kept.cloned().collect(), None, ctx.cache);
-        std::mem::replace(old, plan).finish(ctx.cache);
+        old.replace_keeping_choices(plan, ctx.cache);
         intent.log(true, ctx.cache, ctx.outbox);
         self.open.insert(attempt, intent);
         Some(tied)

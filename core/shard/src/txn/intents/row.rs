@@ -6,6 +6,8 @@
 //! ```text
 //! eight bytes of 255, which no timestamp is | an IntentRow that lists no steps | the flat steps
 //! ```
+//!
+//! A plan's row may begin with eight other such bytes, which say whether it [deletes in bulk](crate::eval::plan::vote).
 
 use std::borrow::Cow;
 
@@ -21,6 +23,8 @@ use super::{Intent, IntentRow, Work};
 use crate::mvcc::cache::Cache;
 
 const FLAT: [u8; 8] = [u8::MAX; 8];
+const IN_BULK: [u8; 8] = (u64::MAX - 1).to_le_bytes();
+const NOT_IN_BULK: [u8; 8] = (u64::MAX - 2).to_le_bytes();
 
 impl Intent {
     /// The head is written as serde would write an [`IntentRow`].
@@ -30,8 +34,12 @@ impl Intent {
             out.push(bytes.is_some().into());
             bytes.into_iter().for_each(|bytes| codec::put_bytes(bytes, out));
         };
-        if self.plan.is_none() {
-            out.extend_from_slice(&FLAT);
+        // mutant: choice_is_stored
+        match self.plan.as_ref().map(|plan| plan.chosen_bulk()) {
+            None => out.extend_from_slice(&FLAT),
+            Some(Some(true)) => out.extend_from_slice(&IN_BULK),
+            Some(Some(false)) => out.extend_from_slice(&NOT_IN_BULK),
+            Some(None) => {}
         }
         out.extend_from_slice(&self.holder.owner.priority.start_ts.0.to_le_bytes());
         codec::put_number(self.anchor.0.into(), out);
@@ -66,8 +74,20 @@ fn write_rare(part: &impl Serialize, out: &mut Vec<u8>) {
     codec::encode_into(part, out);
 }
 
+/// Whether the intent's Prepare chose to delete in bulk, if its row says. A draft never does.
+pub(super) fn chosen_bulk(row: &[u8]) -> Option<bool> {
+    match *row.first_chunk()? {
+        IN_BULK => Some(true),
+        FLAT | NOT_IN_BULK => Some(false),
+        _ => None,
+    }
+}
+
 /// Reads either form.
 pub fn decode_row(row: &[u8]) -> Result<IntentRow, Malformed> {
+    if let Some(rest) = row.strip_prefix(&IN_BULK).or(row.strip_prefix(&NOT_IN_BULK)) {
+        return codec::decode(rest);
+    }
     let Some(mut rest) = row.strip_prefix(&FLAT) else { return codec::decode(row) };
     let mut intent: IntentRow = codec::take(&mut rest)?;
     intent.3 = StepsRef::check(rest)?.to_vec();
@@ -109,8 +129,15 @@ mod tests {
         let expected: IntentRow =
             (Timestamp(9), Slot(5), Slot(6), steps, Some("id".into()), coordinator, None, None);
         let expected = codec::encode(&expected);
-        for form in [&row, &expected] {
+        let chosen = [0xfe, 0xfd].map(|mark| [&[mark][..], &[0xff; 7], &expected].concat());
+        for (form, in_bulk) in [
+            (&row, Some(false)),
+            (&expected, None),
+            (&chosen[0], Some(true)),
+            (&chosen[1], Some(false)),
+        ] {
             assert_eq!(codec::encode(&decode_row(form).unwrap()), expected);
+            assert_eq!(chosen_bulk(form), in_bulk);
         }
         assert!(decode_row(&row[..row.len() - 1]).is_err());
     }

@@ -6,14 +6,17 @@ use tallyport_model::{
     Clock, Instant, coverage,
     cpu_cost::CpuCost,
     protocol::{Attempt, Refusal},
-    step::{SMALL_WRITE_BYTES, UnixMillis, weigh},
+    step::{Reason, SMALL_WRITE_BYTES, UnixMillis, weigh},
 };
 
 use super::{Job, Task};
 use crate::{
     Leader,
     context::context,
-    eval::plan::{Evaluation, Limits, Plan},
+    eval::{
+        ordered::Purpose,
+        plan::{Evaluation, Limits, Plan},
+    },
     keyspace::{clocks::Arrived, expiry, gate::Passage, lifetimes, steps},
     limits::{
         full_disk::Finder,
@@ -109,7 +112,7 @@ impl Leader {
 
     /// Takes the job past the [gate](crate::keyspace::gate), which is closed.
     fn approach_gate(&mut self, job: &mut Job, now: Instant) -> Result<(), Halt> {
-        if matches!(job.task, Task::Expire(_)) {
+        if job.task.is_upkeep() {
             return if self.gate.is_held(&self.intents) {
                 Err(Refusal::Busy.into())
             } else {
@@ -255,7 +258,16 @@ impl Leader {
         // mutant: delegated_guard_is_not_judged_here
         let is_judged_here =
             |step: &_, key| !(has_strings && is_left_to_anchor(step, key, &job.requests));
-        let (evaluation, now) = (job.plan.evaluate(&self.cache, is_judged_here), clock.now());
+        // mutant: vote_measures_notes
+        let purpose = if job.holds() { Purpose::Vote } else { Purpose::Commit };
+        let (evaluation, now) =
+            (job.plan.evaluate(purpose, &self.cache, is_judged_here), clock.now());
+        if evaluation.as_ref().is_err_and(|fault| fault.reason == Reason::TooLarge)
+            // mutant: long_tail_is_merged_apart
+            && self.start_merges_for(&job, clock)
+        {
+            return self.refuse(job, Refusal::Busy, clock);
+        }
         let allowance = &mut self.full_disk_allowance;
         let has_room = !self.disk_is_full
             || match (&job.task, &evaluation) {

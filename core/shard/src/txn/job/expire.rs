@@ -91,7 +91,7 @@ impl Leader {
         let plan = Plan::new(vec![step], None, &mut self.cache);
         let oldest_waiter =
             plan.keys().find_map(|id| self.locks.get(&LockId::whole(id))?.oldest_waiter());
-        if oldest_waiter.is_some_and(|waiter| waiter.attempt.incarnation == EXPIRY_INCARNATION) {
+        if oldest_waiter.is_some_and(|waiter| waiter.priority == EXPIRY_PRIORITY) {
             return plan.finish(&mut self.cache);
         }
         let attempt = Attempt { start_ts: clock.issue(), incarnation: EXPIRY_INCARNATION };

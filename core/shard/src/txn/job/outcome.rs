@@ -46,9 +46,10 @@ impl Leader {
                 let strings = overwrites::delegated_strings(&plan, &requests);
                 let far_id = far_id.as_deref();
                 let new = NewIntent { coordinator: from, txn_meta, participant, far_id, tied };
+                let most_logged = plan.most_logged_bytes(&evaluation, &self.cache);
                 self.intents.log_plan(
                     new,
-                    (plan, requests),
+                    (plan, requests, most_logged),
                     (arrived, lifetimes.soonest),
                     clock,
                     txn_context!(self),
@@ -74,6 +75,7 @@ impl Leader {
                 let reply = self.make_reply(decide, own.view(), clock);
                 match reply.and_then(|reply| self.add_late_writes(reply, late)) {
                     Ok(reply) => {
+                        self.start_owed_merges(&plan, &evaluation, clock);
                         let writes = plan.writes(&mut evaluation, &requests, &mut self.cache);
                         let receipt = plan.receipt.map(ReceiptPlace::Key);
                         self.commit(from, decide, (writes, receipt), reply, clock);
@@ -88,6 +90,10 @@ impl Leader {
             Task::Expire(_) => {
                 let writes = plan.writes(&mut evaluation, &requests, &mut self.cache);
                 expiry::finish_expiry(attempt, writes, &mut self.history, clock, context!(self));
+                return plan.finish(&mut self.cache);
+            }
+            Task::MergeTail => {
+                self.finish_merge(attempt, &plan, (evaluation, &requests), clock);
                 return plan.finish(&mut self.cache);
             }
             Task::FinalizeOutcome(Some(receipt)) => {
@@ -157,7 +163,7 @@ impl Leader {
                     &mut self.outbox,
                 )
             }
-            (Task::CheckReceipt { .. }, _) => {}
+            (Task::CheckReceipt { .. } | Task::MergeTail, _) => {}
             (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.
                 let outcome = ToCoordinator::OutcomeFinalized {

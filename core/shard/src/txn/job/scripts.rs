@@ -219,6 +219,8 @@ impl Leader {
         if most_work == SHORT_SCRIPT_WORK {
             cache.cost.charge((work / WORK_PER_COST) as usize, 0);
         }
+        // mutant: late_writes_are_measured
+        is_elsewhere |= !loans.fit_at_lenders();
         if is_elsewhere || is_costly && most_work == MAX_SCRIPT_WORK {
             coverage::reached("a script needs more than its leader has");
             return Err(NOT_HERE);

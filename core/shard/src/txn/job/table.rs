@@ -193,7 +193,7 @@ impl Jobs {
         let request = place.map(|place| &job.requests[place]);
         let contended = request.and_then(|it| self.contention(&it.lock, now, intents, ctx));
         let message = ToCoordinator::Waiting { request_id: job.attempt.into(), contended };
-        (!matches!(job.task, Task::Expire(_))).then_some(Letter::Reply { to: job.from, message })
+        (!job.task.is_upkeep()).then_some(Letter::Reply { to: job.from, message })
     }
 
     /// What to tell one that waits for a lock, if its key is hot or its queue is long.
@@ -261,7 +261,7 @@ impl Jobs {
     /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
     /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
     pub(super) fn report_job(&mut self, job: &Job, must_wait: bool, ctx: &mut TxnContext) {
-        if job.is_queued || matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire(_)) {
+        if job.is_queued || matches!(job.task, Task::FinalizeOutcome(_)) || job.task.is_upkeep() {
             return;
         }
         let contender = Contender {

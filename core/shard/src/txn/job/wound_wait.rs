@@ -13,7 +13,7 @@ use tallyport_model::{
     step::{Reason, StepError},
 };
 
-use super::{Job, Task};
+use super::Job;
 use crate::{
     Leader,
     limits::wound_wait::{FEW_LOCKS, MAX_STEPS_FOR_SNAPSHOT},
@@ -114,8 +114,8 @@ impl Leader {
     /// have come to [hold up a hot key](Job::would_hold_up_hot_key).
     pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
         CpuCost::EntryVisited.count_many(self.jobs.len());
-        // Nobody is waiting to hear of an expiry, so its loads may take as long as they need.
-        let may_end = |job: &&Job| job.is_queued || !matches!(job.task, Task::Expire(_));
+        // Nobody is waiting to hear of an expiry or a merge, so its loads may take as long as they need.
+        let may_end = |job: &&Job| job.is_queued || !job.task.is_upkeep();
         let expired = self.jobs.values().filter(|job| job.deadline <= clock.now()).filter(may_end);
         for attempt in expired.map(|job| job.attempt).collect::<Vec<_>>() {
             coverage::reached("a parked job runs out of time");
