@@ -156,7 +156,6 @@ impl Applier {
         match kind {
             EntryKind::Rows if body.is_empty() => {}
             EntryKind::Rows => {
-                // mutant: compact_entry_is_expanded
                 let body = match compact::expand(body) {
                     Cow::Borrowed(_) => body.clone(),
                     Cow::Owned(plain) => plain.into(),

@@ -431,7 +431,6 @@ impl Leader {
         let (id, mut batch) = (self.outbox.open_batch(), self.outbox.take_batch());
         self.follow_split_batch(&batch);
         self.log_queue.note_proposed(id, batch.len(), &self.outbox, now);
-        // mutant: large_entry_is_compacted
         if batch.len() > MAX_PLAIN_BYTES.get() {
             tallyport_model::coverage::reached("an entry is logged in the compact form");
             batch = compact::compact(&batch).into();

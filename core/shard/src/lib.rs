@@ -53,6 +53,7 @@ pub use describe::describe;
 pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
+pub use limits::cost::MAX_MERGE_BYTES;
 pub use limits::{
     full_disk::Reserve,
     shared_room::{CachePledge, SharedRoom},

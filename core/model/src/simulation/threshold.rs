@@ -31,9 +31,14 @@ impl Threshold {
     /// The value in use on this thread.
     #[inline]
     pub fn get(self) -> usize {
-        // Its values choose its bit, so that thresholds need no register. Two may share a bit.
-        let bit = (self.normal + 7 * self.small) % 61;
-        if SHRUNKEN.get() >> bit & 1 == 1 { self.small } else { self.normal }
+        if SHRUNKEN.get() & self.bit() != 0 { self.small } else { self.normal }
+    }
+
+    /// The bit that [shrinks](Threshold::shrink) it. Its values choose that, so that thresholds need no register.
+    /// Two may share a bit.
+    #[inline]
+    pub const fn bit(self) -> u64 {
+        1 << ((self.normal + 7 * self.small) % 61)
     }
 
     /// From now on, each set bit makes a few thresholds small on this thread. Zero makes none small.

@@ -350,7 +350,6 @@ impl Plan {
         match self.changed_bytes(&evaluation, cache.records_history, cache) {
             bytes if bytes > MAX_CHANGE_BYTES => Err(too_large),
             // The script's session can tell whether its writes fit.
-            // mutant: lender_keeps_room
             bytes if bytes + self.room_for_late_writes() > MAX_CHANGE_BYTES => {
                 Err(StepError { reason: Reason::Outdated, position: 0 })
             }

@@ -56,7 +56,7 @@ impl EntrySize {
 
     /// Large replies count as if they were logged, so that the pace of the log bounds their memory.
     #[inline]
-    fn is_half_full(self, outbox: &Outbox) -> bool {
+    pub fn is_half_full(self, outbox: &Outbox) -> bool {
         self.bytes + outbox.reply_bytes > self.max_batch_bytes / 2
     }
 

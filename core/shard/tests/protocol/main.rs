@@ -47,5 +47,6 @@ mod sorted_sets;
 mod splits;
 mod standbys;
 mod transferee;
+mod votes;
 mod whole_keyspace;
 mod work;

@@ -1,6 +1,6 @@
 //! A real leader over a make-believe log and engine, any part of which can be made to stall.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use bytes::Bytes;
 use tallyport_model::{
@@ -131,7 +131,11 @@ impl Shard {
             leader.tick(&mut self.clock);
         }
         if !self.stalls.proposals {
-            self.log.extend(leader.take_batch(now));
+            let expand = |entry: Bytes| match compact::expand(&entry) {
+                Cow::Borrowed(_) => entry,
+                Cow::Owned(plain) => plain.into(),
+            };
+            self.log.extend(leader.take_batch(now).map(expand));
         }
         self.rounds += u64::from(leader.take_round());
         if !self.stalls.log {
@@ -203,7 +207,7 @@ impl Shard {
 }
 
 pub fn apply(rows: &mut BTreeMap<Blob, Blob>, batch: &[u8]) {
-    for change in Changes::decode(&compact::expand(batch)) {
+    for change in Changes::decode(batch) {
         change.expect("batches decode").apply(rows);
     }
 }

@@ -8,11 +8,12 @@ use tallyport_model::{
     backup::Export,
     control::{ControlRequest, Pin, PinId},
     key_scan::{Cursor, Scope},
-    protocol::{Commit, RequestId, ToCoordinator, ToShard},
+    protocol::{Attempt, Commit, Relay, RequestId, ToCoordinator, ToShard},
     records::Recipient,
     replication::TERMS_PER_GENERATION,
     rows::{Change, Changes, MAX_ENTRY_BYTES, names::Prefix},
     split::{Chunk, Message, Session, Stage},
+    step::{LateWrites, Op, Step, Steps},
 };
 use tallyport_shard::{Child, Leader, LogScan, SplitOrder};
 
@@ -191,6 +192,34 @@ fn a_cut_that_waits_for_a_lost_anchor_holds_up_no_other_transaction() {
 
     harness.allow(Push);
     copy.pass(&mut harness, 100);
+    assert_eq!(harness.shard('d').leader.shards(), SHARDS + 1);
+}
+
+#[test]
+fn a_cut_waits_while_it_would_copy_too_many_late_writes() {
+    let mut harness = std::mem::ManuallyDrop::new(Harness::new());
+    let mut copy = Copy::make_whole(&mut harness);
+    let op = Op::Set { field: None, value: Blob::new(&[0; 30_000]) };
+    let writes = Steps::from(vec![Step { key: key("b"), op, position: 1, answered: false }]);
+    let [keeper, participant] = ["dlow", "b"].map(|name| Slot::of(&key(name)));
+    harness.delay(Resolve);
+    let Shard { leader, clock, .. } = harness.shard('d');
+    for _ in 0..200 {
+        let attempt = Attempt { start_ts: clock.issue(), incarnation: 9 };
+        let relay = Some(Box::new(Relay { keeper, participants: vec![participant] }));
+        let late = Some(Box::new(LateWrites::new(writes.view())));
+        leader.replay_commit(
+            attempt,
+            Commit { at: clock.issue(), receipt: None, relay, late },
+            clock,
+        );
+    }
+    leader.order_splits(&[SplitOrder { may_cut: true, ..order_for('d', false) }]);
+    copy.pass(&mut harness, 1000);
+    assert!(harness.shard('d').leader.shards() <= SHARDS);
+
+    harness.allow(Resolve);
+    copy.pass(&mut harness, 3000);
     assert_eq!(harness.shard('d').leader.shards(), SHARDS + 1);
 }
 

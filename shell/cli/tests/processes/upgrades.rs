@@ -8,6 +8,7 @@
 mod contents;
 mod fixture;
 mod migration;
+mod wrecks;
 
 use std::collections::BTreeSet;
 

@@ -8,6 +8,7 @@ mod readers;
 mod rights;
 mod scans;
 mod time;
+mod votes;
 
 use tallyport_model::{
     GroupId, Instant, SlotMap, Timestamp,

@@ -227,7 +227,9 @@ impl Leader {
         clock: &mut Clock,
     ) {
         let open = self.entry_size();
-        if open.is_full() {
+        // Merges can wait, so they leave half of each batch to requests.
+        if open.is_full() || matches!(job.task, Task::MergeTail) && open.is_half_full(&self.outbox)
+        {
             coverage::reached("a job wakes to a full batch");
             return self.refuse(job, Refusal::Busy, clock);
         }
@@ -258,7 +260,6 @@ impl Leader {
         // mutant: delegated_guard_is_not_judged_here
         let is_judged_here =
             |step: &_, key| !(has_strings && is_left_to_anchor(step, key, &job.requests));
-        // mutant: vote_measures_notes
         let purpose = if job.holds() { Purpose::Vote } else { Purpose::Commit };
         let (evaluation, now) =
             (job.plan.evaluate(purpose, &self.cache, is_judged_here), clock.now());

@@ -2,7 +2,7 @@
 //!
 //! One begins when a commit could not afford a merge, or when a write that needs the order would be too large with
 //! it. It locks its key whole, as a transaction that began at that moment would, and changes nothing that a read
-//! can see. Yet the key gets a new version, which fails a watch. A job that is refused is not tried again, since the
+//! can see. Yet the key gets a new version, which fails a watch. A job that cannot have its key gives up, and the
 //! next write that meets the tail begins another.
 
 use tallyport_model::{
@@ -46,11 +46,11 @@ impl Leader {
     /// Follows a job that is too large. Returns whether it may be so only for the tails that it has merged.
     #[cold]
     pub(super) fn start_merges_for(&mut self, job: &Job, clock: &mut Clock) -> bool {
-        if let Some((kind, most)) = merge_of(&job.plan) {
-            if most > 1 {
+        if matches!(job.task, Task::MergeTail) {
+            if let Some((kind, most @ 2..)) = merge_of(&job.plan) {
                 self.start_merge(&job.plan.steps[0].key, (kind, most.div_ceil(4)), clock);
             }
-            return true;
+            return false;
         }
         let whole =
             job.requests.iter().filter(|it| it.lock.field.is_none() && it.mode == Mode::Exclusive);
@@ -88,6 +88,11 @@ impl Leader {
         self.jobs.park(job, Wait::Turn);
     }
 
+    /// Follows a merge that has found the shard busy, or may have left notes.
+    pub(super) fn repeat_merge(&mut self, plan: &Plan, clock: &mut Clock) {
+        self.start_merge(&plan.steps[0].key, merge_of(plan).expect("it is a merge"), clock);
+    }
+
     /// Commits one part, and goes on if there may be more.
     pub(super) fn finish_merge(
         &mut self,
@@ -96,7 +101,7 @@ impl Leader {
         (mut evaluation, requests): (Evaluation, &[LockRequest]),
         clock: &mut Clock,
     ) {
-        let (key, (kind, most)) = (&plan.steps[0].key, merge_of(plan).expect("it is a merge"));
+        let (key, (_, most)) = (&plan.steps[0].key, merge_of(plan).expect("it is a merge"));
         let outputs = std::mem::take(&mut evaluation.outputs).into_reply();
         let [Output::Integer(count @ 1..)] = outputs[..] else { return };
         coverage::reached("a part of a long tail is merged by a commit of its own");
@@ -112,8 +117,9 @@ impl Leader {
             clock,
             context!(self),
         );
+        self.outbox.expedite(self.outbox.open_batch());
         if count == i64::from(most) {
-            self.start_merge(key, (kind, most), clock);
+            self.repeat_merge(plan, clock);
         }
     }
 }

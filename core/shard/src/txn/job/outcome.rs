@@ -163,6 +163,7 @@ impl Leader {
                     &mut self.outbox,
                 )
             }
+            (Task::MergeTail, Refusal::Busy) => self.repeat_merge(&job.plan, clock),
             (Task::CheckReceipt { .. } | Task::MergeTail, _) => {}
             (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.

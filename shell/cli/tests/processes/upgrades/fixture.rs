@@ -29,7 +29,7 @@ pub struct Fixture {
     // Fields drop in order, so the nodes end before their files go and their addresses are free.
     running: Vec<Process>,
     pub answers: Value,
-    /// `killed`, `stopped` or `standby`.
+    /// The cluster's folder, such as `killed`, `stopped` or `standby`.
     state: &'static str,
     network: &'static str,
     root: TempDir,

@@ -12,7 +12,7 @@ use crate::{
 const PAY: &str = "local price = redis.call('INCR', KEYS[1]) redis.call('GET', KEYS[2])
     return redis.call('INCRBY', KEYS[3], -price)";
 
-fn eval(script: &str, keys: &[&str], arguments: &str) -> String {
+pub fn eval(script: &str, keys: &[&str], arguments: &str) -> String {
     format!(r#"EVAL "{script}" {} {} {arguments}"#, keys.len(), keys.join(" "))
 }
 
@@ -21,7 +21,7 @@ fn loans_of(request: &Request) -> Vec<Use> {
 }
 
 /// The last reply, and whether the command was served by the one request that offered loans.
-fn borrow(caller: &mut Caller, run: &mut Run, commands: &str) -> (String, bool) {
+pub fn borrow(caller: &mut Caller, run: &mut Run, commands: &str) -> (String, bool) {
     let mut offers = Vec::new();
     let reply = caller.say_amid(run, commands, |_, it| offers.push(!loans_of(it).is_empty()));
     (reply, offers == [true])
