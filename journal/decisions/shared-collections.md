@@ -1,6 +1,7 @@
 # Locking members, and sharing a list
 
 **Conclusion.** Steps that name their members lock only those, and the `RPUSH` clause of `TXN` shares its list. A commit that is applied out of its turn leaves a note in the collection's *tail*, and later steps merge the notes.
+A commit merges only within a fixed allowance, and [longer tails are merged by commits of their own](../bugs/transactions/tails-end-cluster.md).
 Every row still changes in the order of timestamps, so the undo log, pins, history, backups, restores, standbys and splits needed no change. [The manual](../../docs/internals/collections.md#sharing-a-collection) has the rules.
 On three nodes that shared three cores of a very busy machine with their client, a payment with two sorted sets and a list took 332 and 375 µs of processor time, and one with two hashes 245 and 230. That is a ratio of 0.74 and 0.61. With the two sorted sets alone it was 0.82 and 0.70.
 Rates there swung by a factor of two, so **no ratio of rates has been measured on quiet cores.** In closed loops on those cores, `peak --indexed` made 7,300 to 12,100 transactions a second where `peak` made 17,700 to 22,600, and its check passed.

@@ -108,6 +108,8 @@ pub(crate) mod ordered {
 
     /// One trial of a request's steps notes no more missing rows than this.
     pub const MAX_LACKED_ROWS: Threshold = Threshold::new(16_384, 9);
+    /// A request goes through no more than this to merge tails. The longest list's takes two thirds of it.
+    pub const MAX_MERGED_BYTES: usize = 64 << 20;
     /// A page has this many rows more than its step wants, for the steps that will follow it.
     pub const READ_AHEAD_ROWS: Threshold = Threshold::new(64, 1);
 }
@@ -216,7 +218,7 @@ pub(crate) mod eval_plan {
     pub const MAX_SHARING_STEPS: usize = 1024;
 }
 
-/// For `eval/probe.rs`.
+/// For `eval/probe.rs`. A stored intent draws again at its commit, so those that affect a draw cannot be retuned.
 pub(crate) mod eval_probe {
     use tallyport_model::Threshold;
 

@@ -13,7 +13,7 @@ fn assert_passed(seed: u64, report: Report) {
 
 /// Paths that only several features together, or a shrunken threshold, lead to. If no seed reaches
 /// one any more, then the seeds pass for want of trying.
-const MUST_BE_REACHED: [&str; 18] = [
+const MUST_BE_REACHED: [&str; 21] = [
     "feature: no fault",
     "a key that was in use is tried after a fault",
     "a request serves several statements",
@@ -24,6 +24,9 @@ const MUST_BE_REACHED: [&str; 18] = [
     "an attempt joins a delegation",
     "a request waits for room to log an expiry",
     "a coordinator tells a participant how an attempt ended",
+    "a step leaves a note so as not to merge",
+    "a part of a long tail is merged by a commit of its own",
+    "an entry is logged in the compact form",
     "a read needs room for its reply",
     "a failure is checked for being out of date",
     "links: a frame is relayed",

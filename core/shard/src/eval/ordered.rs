@@ -4,7 +4,7 @@
 //! fails if it asks for rows that are not in memory, and its plan loads those and tries again.
 //!
 //! What others have left in a [tail] is not a request's own work, and counts towards none of its limits. A step that
-//! needs the order merges all of that. One that could [share](crate::locks::Members) its key merges only within
+//! needs the order merges all of that, and its request is retried if memory cannot take so much. One that could [share](crate::locks::Members) its key merges only within
 //! [`MAX_MERGE_BYTES`], and otherwise leaves a note, as a late commit does.
 
 use std::ops::Range;
@@ -24,7 +24,7 @@ use tallyport_model::{
 use crate::{
     limits::{
         cost::{MAX_MERGE_BYTES, MAX_OUTPUT_BYTES},
-        ordered::{MAX_LACKED_ROWS, READ_AHEAD_ROWS},
+        ordered::{MAX_LACKED_ROWS, MAX_MERGED_BYTES, READ_AHEAD_ROWS},
     },
     mvcc::{
         header::{Growth, KeyMeta, Value},
@@ -62,6 +62,8 @@ pub struct RowWork {
     unpaid: (usize, usize),
     /// About what the merges that a note could have spared go through, log and record.
     optional_bytes: usize,
+    /// What the other merges go through.
+    needed_bytes: usize,
     /// What the last step lacked, if it failed with [`Reason::Outdated`] for want of a row.
     pub missing: Vec<Part>,
     /// The stored rows that the last step has [deduced](Rows::deduce), and that are not in memory.
@@ -78,6 +80,11 @@ impl RowWork {
         self.unpaid.1
     }
 
+    /// Whether the steps fail only because the tails that they must merge are too long to hold at once.
+    pub fn has_met_long_tails(&self) -> bool {
+        self.needed_bytes > MAX_MERGED_BYTES
+    }
+
     fn has_merged_enough(&self) -> bool {
         self.optional_bytes > MAX_MERGE_BYTES.get()
     }
@@ -86,7 +93,7 @@ impl RowWork {
     pub fn pass(&mut self, bytes: usize) -> Result<(), Reason> {
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + bytes);
         let (rows, bytes) = (self.rows - self.unpaid.0, self.bytes - self.unpaid.1);
-        let is_within = rows <= MAX_ROWS && bytes <= MAX_OUTPUT_BYTES;
+        let is_within = rows <= MAX_ROWS && bytes <= MAX_OUTPUT_BYTES && !self.has_met_long_tails();
         if is_within || self.is_replay { Ok(()) } else { Err(Reason::TooLarge) }
     }
 
@@ -232,6 +239,7 @@ impl Payer {
         if self != Payer::Request {
             work.unpaid = (work.unpaid.0 + 1, work.unpaid.1 + bytes);
         }
+        work.needed_bytes += usize::from(self == Payer::Nobody) * bytes;
         work.pass(bytes)?;
         self.spend(bytes, work)
     }

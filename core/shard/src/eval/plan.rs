@@ -102,6 +102,9 @@ pub struct Evaluation {
     deduced: Vec<(KeyId, FieldKey, Blob)>,
 }
 
+/// Why a read must be made again later.
+pub struct LongTails;
+
 impl Evaluation {
     /// Puts every row that it replaces in memory, where history and the undo log look for old values.
     #[inline]
@@ -488,6 +491,26 @@ impl Plan {
 
     /// Runs the steps on a snapshot, unless that is too long ago.
     pub fn read(&self, point: ReadPoint, cache: &Cache) -> Option<RequestOutputs> {
+        self.read_within(point, cache, &mut Spent::default())
+    }
+
+    /// The same, but it fails if [long tails](crate::eval::ordered) must be merged first.
+    pub fn try_read(
+        &self,
+        point: ReadPoint,
+        cache: &Cache,
+    ) -> Result<Option<RequestOutputs>, LongTails> {
+        let mut spent = Spent::default();
+        let outputs = self.read_within(point, cache, &mut spent);
+        if spent.rows.has_met_long_tails() { Err(LongTails) } else { Ok(outputs) }
+    }
+
+    fn read_within(
+        &self,
+        point: ReadPoint,
+        cache: &Cache,
+        spent: &mut Spent,
+    ) -> Option<RequestOutputs> {
         let too_large = Output::Failed(Reason::TooLarge);
         if self.excess().is_some() {
             return Some(Order::restore(
@@ -499,7 +522,7 @@ impl Plan {
         let mut overlays: Overlays = rewound.collect::<Option<_>>()?;
         // A block may try out its writes in a read, so these too must know what was not loaded.
         self.fit_to_keys(&mut overlays, cache);
-        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
+        let (mut outputs, mut size) = (Vec::new(), 0);
         for (number, (step, &place)) in self.steps.iter().zip(&self.places).enumerate() {
             let key = &cache[self.keys[place as usize]];
             let has_room = size <= MAX_OUTPUT_BYTES;
@@ -509,7 +532,7 @@ impl Plan {
                     Some(spent.run_on_all(op, self.keyspace(&overlays, point, cache))?)
                 }
                 _ if let Some(output) =
-                    self.recall(number, &mut overlays[place as usize], key, &mut spent) =>
+                    self.recall(number, &mut overlays[place as usize], key, spent) =>
                 {
                     Some(Ok(output))
                 }

@@ -158,6 +158,9 @@ impl Leader {
             reader.plan.enter(Action::Read, reader.request.request_id.to_attempt(), None);
         CpuCost::ShardAttempt.count();
 
+        if reader.awaits_merges && self.is_merging_any(reader.plan.data_keys()) {
+            return self.await_merges(reader, clock);
+        }
         // If it must wait for its keys or for a later turn, it starts again from the top.
         let room = if reader.request.large { usize::MAX } else { self.tuning.large };
         let swept = match self.load_reader(&mut reader, room, clock) {
@@ -201,7 +204,13 @@ impl Leader {
         }
         // mutant: read_below_unlogged/4
         let point = ReadPoint { at: reader.request.at, expired_through: reader.expired_through };
-        let mut outputs = reader.plan.read(point, &self.cache);
+        let outputs = reader.plan.try_read(point, &self.cache);
+        // mutant: read_has_long_tails_merged
+        if outputs.is_err() && self.merge_tails_of(reader.plan.keys(), clock) {
+            return self.await_merges(reader, clock);
+        }
+        // If only its snapshot still has those tails, its coordinator starts again.
+        let mut outputs = outputs.ok().flatten();
         if let (ReadPass::GuardCheck, Some(outputs)) = (reader.request.pass, &mut outputs) {
             readers::hide_unsettled(&reader.plan, outputs, &self.cache, &mut self.locks, clock);
         }
@@ -246,6 +255,14 @@ impl Leader {
         let message = ToCoordinator::Read { request_id, result: Ok(reading) };
         self.outbox.send_after_round(round, batch, Letter::Reply { to: from, message });
         plan.finish(&mut self.cache);
+    }
+
+    #[cold]
+    fn await_merges(&mut self, mut reader: Reader, clock: &Clock) {
+        self.stir();
+        self.polled.add(BlockedRequest::Reader(reader.request.request_id), clock.now());
+        (reader.wait, reader.awaits_merges) = (Some(Wait::Turn), true);
+        self.readers.park(reader);
     }
 
     /// One of the locks that a reader met is no longer in its way.

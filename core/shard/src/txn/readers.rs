@@ -84,6 +84,8 @@ pub struct Reader {
     blocked_by: usize,
     /// Whether it only stands in for the job that has its ID.
     pub(super) is_for_job: bool,
+    /// Whether it has met tails that are too long to merge in its own view.
+    pub(super) awaits_merges: bool,
 }
 
 impl Reader {
@@ -106,6 +108,7 @@ impl Reader {
             locks,
             blocked_by: 0,
             is_for_job: false,
+            awaits_merges: false,
         }
     }
 

@@ -129,15 +129,22 @@ fn a_commit_leaves_long_tails_to_be_merged_in_small_entries() {
 
 #[test]
 fn a_request_does_not_pay_for_the_tails_that_others_have_left() {
-    let mut harness = harness();
-    leave_long_tails(&mut harness);
-    harness.kill_coordinator();
-    harness.pass(3000);
-    assert!(harness.report('b').open_intents == 0 && has_notes(&mut harness));
-    expect_in_each_list(&mut harness, ListStep::Length, Output::Integer(APPENDED + 1));
     let last = Output::Fields([(element(APPENDED - 1).as_bytes(), &[][..])].into_iter().collect());
-    expect_in_each_list(&mut harness, ListStep::Pop(Side::Right, 1), last);
-    expect_in_each_list(&mut harness, ListStep::Length, Output::Integer(APPENDED));
+    for (step, expected) in
+        [(ListStep::Length, Output::Integer(APPENDED + 1)), (ListStep::Pop(Side::Right, 1), last)]
+    {
+        let mut harness = harness();
+        leave_long_tails(&mut harness);
+        harness.kill_coordinator();
+        harness.pass(3000);
+        // A read of two tails needs no merge, and so changes nothing.
+        let lengths = run(&mut harness, on_each(2, [List::op(&ListStep::Length)]));
+        assert_eq!(lengths, vec![Output::Integer(APPENDED + 1); 2]);
+        let entries = harness.shard('b').log.len();
+        harness.pass(200);
+        assert!(largest_entry(&mut harness, entries) < 1000 && has_notes(&mut harness));
+        expect_in_each_list(&mut harness, step, expected);
+    }
 }
 
 fn zadd(scores: Range<i64>, name: impl Fn(i64) -> String) -> Op {
@@ -224,4 +231,35 @@ fn a_draw_is_the_same_though_its_intent_has_lost_other_steps_and_its_leader() {
     let [whole, part] = [false, true].map(left_by_a_draw);
     assert_eq!(whole[0], Output::Integer(999));
     assert!(whole == part, "another member was drawn");
+}
+
+/// An intent of an earlier release draws again at its commit, so no constant on which a draw depends may be retuned.
+/// A different way of drawing needs a new step.
+#[test]
+fn stored_draws_keep_their_members() {
+    let edit = |edit| Op::WriteOp { field: None, edit: Box::new(edit) };
+    let cases = [(1024, 3), (1025, 3), (1025, 52), (20_000, 3), (20_000, 4097), (140_000, 4097)];
+    let drawn = cases.map(|(size, count): (i64, u64)| {
+        let mut harness = harness();
+        for first in (0..size).step_by(20_000) {
+            let members = first..size.min(first + 20_000);
+            run(&mut harness, steps("b1", members.map(|it| edit(WriteOp::Insert(it.into())))));
+        }
+        let draws = [WriteOp::Draw { count, seed: 7 }, WriteOp::Pop { count: 2, seed: 7 }];
+        draws.map(|draw| {
+            let [Output::Fields(pairs)] = &run(&mut harness, steps("b1", [edit(draw)]))[..] else {
+                panic!()
+            };
+            pairs.iter().filter_map(|(member, _)| tallyport_model::integer(member)).sum::<i64>()
+        })
+    });
+    let sums = [
+        [949, 1434],
+        [1130, 1287],
+        [22418, 1158],
+        [43682, 15721],
+        [40738979, 19612],
+        [288320699, 120298],
+    ];
+    assert_eq!(drawn, sums);
 }

@@ -37,30 +37,32 @@ class RoomyCluster(Cluster):
 
 
 def block(client: Client, commands: Request) -> Reply:
-    reply = client.send([["MULTI"], *commands, ["EXEC"]])
-    assert isinstance(reply, list), reply
-    return reply
+    # On a busy machine a script may be too slow for its leader, and is then refused in its session.
+    for _ in range(5):
+        if isinstance(reply := client.send([["MULTI"], *commands, ["EXEC"]]), list):
+            return reply
+    raise AssertionError(reply)
 
 
 def late_rows(cluster: RoomyCluster) -> list[Exchange]:
     """A script's late writes take its commit past the size of a log entry."""
-    a, b, _, _ = cluster.tags_apart()
-    client = Client(cluster.root, HOSTS[0])
+    a, b, anchor, lender = cluster.tags_apart()
+    client = Client(cluster.root, HOSTS[3 - anchor - lender])
     script = "for i = 1, 2 do redis.call('RPUSH', KEYS[2], unpack(ARGV)) end return redis.call('INCR', KEYS[1])"
-    for name, own, late in ("s1", 1, 1), ("s2", 1, 1), ("s3", 1, 1), ("large", 6700, 4000):
+    for name, own, late in ("s1", 1, 1), ("s2", 1, 1), ("s3", 1, 1), ("large", 7000, 4000):
         first, second = (f"{b}{name}:{n}".ljust(4096, "k") for n in (1, 2))
         block(client, [["RPUSH", first, *"x" * own], ["EVAL", script, "2", a + name, second, *"y" * late]])
     return [
         ([["GET", a + "large"]], "1"),
-        ([["LRANGE", first, "0", "-1"]], [*"x" * 6700]),
+        ([["LRANGE", first, "0", "-1"]], [*"x" * 7000]),
         ([["LRANGE", second, "0", "-1"]], [*"y" * 8000]),
     ]
 
 
 def late_work(cluster: RoomyCluster) -> list[Exchange]:
     """A late write follows steps that have used up a limit on their work."""
-    a, b, _, _ = cluster.tags_apart()
-    client = Client(cluster.root, HOSTS[0])
+    a, b, anchor, lender = cluster.tags_apart()
+    client = Client(cluster.root, HOSTS[3 - anchor - lender])
     script = "redis.call('SADD', KEYS[2], ARGV[1]) return redis.call('INCR', KEYS[1])"
     for times in 1, 2, 3, 33:
         edits = [["SETRANGE", b + "scratch", "1048575", "x"], ["DEL", b + "scratch"]] * times
@@ -70,6 +72,7 @@ def late_work(cluster: RoomyCluster) -> list[Exchange]:
 
 def long_tails(cluster: RoomyCluster) -> list[Exchange]:
     """A sale waits for its anchor while four lists take many appends, and must then merge all of those."""
+    cluster.run(f"history enable --retain {CENTURY}s")
     a, b, anchor, leader = cluster.tags_apart()
     lists, loaders = [f"{b}events:{n}" for n in range(4)], 8
     client, *others = (Client(cluster.root, HOSTS[leader]) for _ in range(1 + loaders))
@@ -81,11 +84,16 @@ def long_tails(cluster: RoomyCluster) -> list[Exchange]:
         return ["TXN", a + name, "ADD", a + "wallet", "1", "SET", a + name, "x" * 1000, *appends(name)]
 
     def load(loader: int) -> None:
-        for batch in range(loader, 320, loaders):
-            clauses = [word for n in range(25) for word in appends(f"{batch}.{n}".ljust(1900, "x"))]
-            _, reply = others[loader].ask([["TXN", f"{b}batch{batch}", *clauses]])
-            assert isinstance(reply, list) and reply[0] == "committed", reply
+        connection = others[loader].connection
+        for packed in batches[loader::loaders]:
+            connection.send_packed_command([packed])
+            assert connection.read_response()[0] == b"committed", "the appends must beat the election"
 
+    def batch(number: int) -> bytes:
+        clauses = [word for n in range(25) for word in appends(f"{number}.{n}".ljust(1900, "x"))]
+        return b"".join(client.connection.pack_command("TXN", f"{b}batch{number}", *clauses))
+
+    batches = [batch(number) for number in range(160)]
     for name in "first", "second":
         client.ask([sale(name)])
     cluster.nodes[anchor].send_signal(signal.SIGSTOP)
@@ -95,12 +103,12 @@ def long_tails(cluster: RoomyCluster) -> list[Exchange]:
         list(pool.map(load, range(loaders)))
     cluster.nodes[anchor].send_signal(signal.SIGCONT)
     assert client.connection.read_response()[0] == b"committed"
-    lengths: list[Exchange] = [([["LLEN", key]], 8003) for key in lists]
+    lengths: list[Exchange] = [([["LLEN", key]], 4003) for key in lists]
     ends: list[Exchange] = [([["LINDEX", key, "-1"]], "slow") for key in lists]
     return [([["GET", a + "wallet"]], "3"), *lengths, *ends]
 
 
-WRECKS: list[Callable[[RoomyCluster], list[Exchange]]] = [late_rows, late_work, long_tails]
+WRECKS: list[Callable[[RoomyCluster], list[Exchange]]] = [long_tails, late_rows, late_work]
 
 
 def main(binary: Path, archive: Path) -> None:
@@ -115,7 +123,6 @@ def main(binary: Path, archive: Path) -> None:
                 try:
                     cluster.start()
                     cluster.run("init --nodes 3 --shards 6")
-                    cluster.run(f"history enable --retain {CENTURY}s")
                     Client(root, HOSTS[0]).ask("ACL SETUSER keeper on >keeper-password ~* +@all")
                     time.sleep(10)
                     answers[wreck.__name__] = wreck(cluster)

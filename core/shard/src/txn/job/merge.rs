@@ -1,6 +1,6 @@
 //! The jobs that merge a long [tail](tallyport_model::collections::tail), a part in each commit of their own.
 //!
-//! One begins when a commit could not afford a merge, or when a write that needs the order would be too large with
+//! One begins when a commit could not afford a merge, or when a request that needs the order would be too large with
 //! it. It locks its key whole, as a transaction that began at that moment would, and changes nothing that a read
 //! can see. Yet the key gets a new version, which fails a watch. A job that cannot have its key gives up, and the
 //! next write that meets the tail begins another.
@@ -23,7 +23,7 @@ use crate::{
     },
     ids::KeyId,
     keyspace::clocks::Arrival,
-    locks::{LockRequest, Mode},
+    locks::LockRequest,
     mvcc::cache::{BlockedRequest, Stamp},
     txn::{records::EXPIRY_INCARNATION, upkeep},
     wait::Wait,
@@ -53,12 +53,31 @@ impl Leader {
             return false;
         }
         let whole =
-            job.requests.iter().filter(|it| it.lock.field.is_none() && it.mode == Mode::Exclusive);
-        let keys = whole.map(|it| it.lock.key).filter(|&id| ordered::has_tail(&self.cache[id]));
-        let keys = Vec::from_iter(keys);
+            job.requests.iter().filter(|it| it.lock.field.is_none() && !it.mode.is_on_hash());
+        self.merge_tails_of(whole.map(|it| it.lock.key), clock)
+    }
+
+    /// Returns whether any of these keys is known to have a tail.
+    #[cold]
+    pub(crate) fn merge_tails_of(
+        &mut self,
+        keys: impl Iterator<Item = KeyId>,
+        clock: &mut Clock,
+    ) -> bool {
+        let keys = Vec::from_iter(keys.filter(|&id| ordered::has_tail(&self.cache[id])));
         let has_tails = !keys.is_empty();
         self.start_merges(keys, clock);
         has_tails
+    }
+
+    /// Whether a merge is under way on any of these keys, which are sorted.
+    pub(crate) fn is_merging_any(&self, keys: &[KeyId]) -> bool {
+        self.keys_being_merged().any(|id| keys.binary_search(&id).is_ok())
+    }
+
+    fn keys_being_merged(&self) -> impl Iterator<Item = KeyId> {
+        let merges = self.jobs.values().filter(|job| matches!(job.task, Task::MergeTail));
+        merges.flat_map(|job| job.plan.keys())
     }
 
     #[inline]
@@ -66,8 +85,7 @@ impl Leader {
         if keys.is_empty() {
             return;
         }
-        let merges = self.jobs.values().filter(|job| matches!(job.task, Task::MergeTail));
-        let under_way: HashSet<KeyId> = merges.flat_map(|job| job.plan.keys()).collect();
+        let under_way: HashSet<KeyId> = self.keys_being_merged().collect();
         for id in keys.into_iter().filter(|id| !under_way.contains(id)) {
             let (key, kind) = (self.cache[id].name.clone(), self.cache[id].meta.kind);
             self.start_merge(&key, (kind, MERGED_AT_ONCE.get() as u32), clock);

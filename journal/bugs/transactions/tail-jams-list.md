@@ -1,0 +1,15 @@
+# A long tail made its list unusable
+
+After an outage elsewhere, `LLEN` and `LPOP` were refused as too large, and a small append was aborted for good.
+
+**Who found it.** An independent model's test of shared collections.
+
+**How it showed.** A list took 8,150 appends of 2,030 bytes behind one that was then aborted.
+
+**The cause.** Each step merged the whole tail, and its request was charged for that, twice for each element.
+
+**The fix.** A request does not pay for others' notes. One that would go through over 64 MiB of them, or would be too large to log with them, has the leader [merge those tails](tails-end-cluster.md), and is retried.
+
+**The test.** `a_request_does_not_pay_for_the_tails_that_others_have_left`, in `core/shard/tests/protocol/votes.rs`. The script that found it appends while an earlier append's anchor is lost. Such writes [now wait](../../decisions/shared-collections.md#the-order-of-real-time), so its set-up cannot be made. The list that it had jammed under `46479ff47` was opened by this build, and served its 8,152 elements.
+
+**The cost.** A read of a pinned snapshot is still refused as too large if it meets over 64 MiB of that work, since no merge can change what it sees. One list's tail is always less.
