@@ -25,6 +25,7 @@
 | [late-lease](late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [lease-never-lapses](lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
 | [lost-hosts](lost-hosts.md) | A continuous backup or a feed stopped for good when the few nodes that it knew were gone, and the backup then answered SIGTERM with status 0. |
+| [mixed-releases-tear-sales](mixed-releases-tear-sales.md) | Each order now names its backup format, and a node refuses any other. |
 | [new-authority-stalls-backup](new-authority-stalls-backup.md) | A continuous backup read its authority once, and now takes up a new one. |
 | [partial-backup-late-commit](partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
@@ -65,11 +66,13 @@
 | [standby-ignores-narrowing](standby-ignores-narrowing.md) | A follower took any rules without a password for opening the standby's own `default`, and it now takes those that only remove rights. |
 | [standby-keeps-old-retention](standby-keeps-old-retention.md) | A restore compared only the first shard's periods with the backup's, and it now asks every shard. |
 | [standby-keeps-shared-password](standby-keeps-shared-password.md) | Rules of `default` that had always matched the backup's counted as the operator's alone. |
+| [standby-lifts-default-cap](standby-lifts-default-cap.md) | The user `default` now gets the lower rate and the lower priority of the two sets of rules. |
 | [standby-shard-falls-behind](standby-shard-falls-behind.md) | If a recovery cost a standby's shard changes that the others had applied, `restore --follow` and `promote` both refused for good. |
 | [moved-standby-cannot-catch-up](moved-standby-cannot-catch-up.md) | A follower brought a shard forward only as far as the others or further, and it now brings it as far as its backup goes. |
 | [promoted-shard-stands-by](promoted-shard-stands-by.md) | `promote` wanted one checkpoint on all shards even when some were open, and it now opens the rest where they are. |
 | [standby-round-outlives-cut](standby-round-outlives-cut.md) | After a recovery, a parent applied a staged round to keys that it had given away, and a child could lack that round. |
 | [standby-takes-strangers-users](standby-takes-strangers-users.md) | A follower gave the users of another cluster's backup before it refused that backup. |
+| [status-says-standby-serves](status-says-standby-serves.md) | Its first line now says that the shards stand by, or are being restored, and serve nobody. |
 | [stop-among-frozen](stop-among-frozen.md) | With all five nodes of a cluster frozen, `backup --follow` took 34 seconds to stop, where the manual says 5. |
 | [standby-misjudges-narrowing](standby-misjudges-narrowing.md) | It dropped a narrowing whose patterns it could not compare, and kept one that the first cluster had undone. Strangers now get what both operators allow. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |
@@ -80,3 +83,4 @@
 | [until-takes-later-cutoff](until-takes-later-cutoff.md) | `restore --until` could not undo a mistaken `RETENTION`, and it now takes the cutoff of the backup's first checkpoint. |
 | [backup-covers-no-period](backup-covers-no-period.md) | `restore --until` named a backwards period for a backup with one checkpoint, and it now says that there is none. |
 | [key-file-encodings](key-file-encodings.md) | A key file in Latin-1 changed with its line ending, and one in unmarked UTF-16 was the wrong key without a cause. |
+| [upgrade-spoils-way-back](upgrade-spoils-way-back.md) | A backup of an earlier format is no longer continued. |
