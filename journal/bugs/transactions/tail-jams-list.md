@@ -10,6 +10,6 @@ After an outage elsewhere, `LLEN` and `LPOP` were refused as too large, and a sm
 
 **The fix.** A request does not pay for others' notes. One that would go through over 64 MiB of them, or would be too large to log with them, has the leader [merge those tails](tails-end-cluster.md), and is retried.
 
-**The test.** `a_request_does_not_pay_for_the_tails_that_others_have_left`, in `core/shard/tests/protocol/votes.rs`. The script that found it appends while an earlier append's anchor is lost. Such writes [now wait](../../decisions/shared-collections.md#the-order-of-real-time), so its set-up cannot be made. The list that it had jammed under `46479ff47` was opened by this build, and served its 8,152 elements.
+**The test.** `a_request_does_not_pay_for_the_tails_that_others_have_left`, in `core/shard/tests/protocol/votes.rs`. `tools/defects/long_tail_jams_list.py` appends while an earlier append's anchor is lost. Such writes [are now refused for some seconds](../../decisions/shared-collections.md#the-order-of-real-time), so its set-up retries for longer than it did. Its check is the same, and it still fails with `46479ff47`.
 
 **The cost.** A read of a pinned snapshot is still refused as too large if it meets over 64 MiB of that work, since no merge can change what it sees. One list's tail is always less.

@@ -11,7 +11,7 @@ An acknowledged sale merged the tails of all its lists or sorted sets into one l
 **The fix.** Once a shard has voted, its commit chooses nothing, refuses nothing and logs no more than was measured. `core/shard/src/eval/plan/vote.rs` lists how each part of that is kept. A Prepare measures notes. A commit may go through, log and record 4 MiB more for tails and trees, and otherwise leaves those notes. The leader then merges the tail by commits of its own. Whether steps may leave notes depends only on them and on their key, so an inherited intent needs no more than `46479ff47` stored. Steps that may not, such as the removal of a last member, have their key to themselves, and their Prepare measures the merge.
 
 **The test.** `core/shard/tests/protocol/votes.rs`, `tools/defects/long_tails_end_cluster.py` and `sorted_tails_end_cluster.py`. `shell/cli/tests/processes/upgrades/wrecks.rs` opens a cluster that `46479ff47` left in this state. The leader also notes any planned commit that passes its measure, which fails the simulator, where the allowance shrinks to 700 bytes.
-The two scripts stopped making such tails when [shared writes began to wait for news](../../decisions/shared-collections.md#the-order-of-real-time) of other anchors. Writes that have one anchor still make them, as the first test does.
+The two scripts stopped making such tails when [shared writes began to wait for news](../../decisions/shared-collections.md#the-order-of-real-time) of other anchors. Writes that have one anchor still make them, as the first test does, and so do those that pass an overdue intent.
 
 **The cost.** A merge of its own takes the key's lock and gives it a new version. So it fails a `WATCH`, and the feed shows it as a transaction without an ID. No such merge is made unless a commit meets over 4 MiB of that work.
 
