@@ -1,6 +1,6 @@
 apiVersion: v2
 name: tallyport
 description: A sharded, replicated key-value store where one transaction spans many shards
-version: 0.3.0
-appVersion: 0.3.0
+version: 0.4.0
+appVersion: 0.4.0
 kubeVersion: ">=1.27.0-0"

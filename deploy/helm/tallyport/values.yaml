@@ -1,6 +1,6 @@
 # docs/operate/kubernetes.md has every step.
 
-# Your own build of deploy/Dockerfile, such as registry.example.com/tallyport:0.3.0.
+# Your own build of deploy/Dockerfile, such as registry.example.com/tallyport:0.4.0.
 image: ""
 imagePullSecrets: []
 

@@ -10,4 +10,6 @@ A connection is now dropped if any exception but redis-py's own ends an exchange
 
 **The fix.** redis-py runs every command and pipeline through its connection's policy of retries, so the package guards that, and the handshake. Counting the replies that are owed would have broken subscribers and handshakes, which send ahead.
 
-**The tests.** The script, and `test_a_call_that_is_interrupted_before_its_read_leaves_its_reply_to_nobody`.
+An independent model's test of that fix found two more such places, which are now guarded too: the `UNWATCH` of a pipeline's reset, and the moment between a new socket and its login.
+
+**The tests.** The script, `python_interrupted_unwatch_shifts_replies`, `python_interrupted_login_runs_as_default`, and `test_a_call_that_is_interrupted_before_its_read_leaves_its_reply_to_nobody`.

@@ -8,4 +8,6 @@
 
 **The cause.** One refusal sent the whole pipeline of 500 reads again, and a user can save up only a second's worth.
 
-**The test.** `tools/defects/rate_stops_import.py`.
+The first form of the fix still gave up after a minute at `rate=5`, so the timeout now counts only while no command is answered.
+
+**The tests.** `tools/defects/rate_stops_import.py` and `slow_rate_still_stops_import.py`.

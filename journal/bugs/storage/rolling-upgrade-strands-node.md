@@ -8,10 +8,12 @@ A node now migrates nothing while a peer runs an earlier release.
 
 **The cause.** The advice was wrong, but the harm came from the order of events. A node took the step that cannot be undone before it had asked any peer.
 
-**The fix.** A node whose directory has an earlier format first greets each address of `--join`. While one answers in an earlier format of messages, the node waits and says why. So the old binary can still take its place, and the node goes on by itself once the others have stopped. The package's advice now depends on the version that it replaces.
+**The fix.** A node whose directory has an earlier format first greets each address of `--join`, and up to eight members of its stored map. While one answers in an earlier format of messages, the node waits and says why. So the old binary can still take its place, and the node goes on by itself once the others have stopped. The package's advice now depends on the version that it replaces.
 
-**What is left.** Only `--join` is asked, since the stored map is in the log, which is not open yet. A node that names no running peer there migrates at once. The package's example and the chart both name three.
+**The first form of the fix** asked only `--join`. An independent model's test of it showed that a cluster's first node names only itself there, in `seed_node_migrates_alone`, and that `salvage` migrated too, in `salvage_migrates_alone`. That command now refuses such a directory.
 
-**The cost.** An address that swallows packets delays the first start after an upgrade by half a second.
+**What is left.** A node migrates if none of those peers can be reached just then, and one of disk format 7 asks only `--join`.
+
+**The cost.** The first start after an upgrade reads the log twice, and each address that swallows packets delays it by half a second.
 
 **The tests.** `a_node_leaves_its_directory_alone_until_its_peers_of_an_earlier_release_have_stopped`, and `tools/defects/upgrade_there_and_back.py` on the real earlier releases.
