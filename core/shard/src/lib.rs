@@ -53,6 +53,7 @@ pub use describe::describe;
 pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
+pub use limits::cost::MAX_MERGE_BYTES;
 pub use limits::{
     full_disk::Reserve,
     shared_room::{CachePledge, SharedRoom},
@@ -62,3 +63,4 @@ pub use mvcc::cache::prefetch::Prefetch;
 pub use split::{SplitOrder, child::Child, cut_in, keeps_rows_of};
 pub use transferee_warm_up::Standby;
 pub use txn::records::{commits_in, drops_in};
+pub use txn::upkeep::merges_in;
