@@ -331,10 +331,10 @@ impl Group {
             applied.index + usual_lag < self.committed().min(self.ctx.log().tail_start() - 1);
         if self.is_full() {
             Health::Full
+        } else if self.disk_status.is_silent() || self.is_unverified_learner() {
+            Health::Unverified
         } else if replaying
             || !self.is_keeping_up()
-            || self.disk_status.is_silent()
-            || self.is_unverified_learner()
             || self.transfer.declines_to_lead(&self.ctx)
             || self.slow_nodes.hosts(self.ctx.replica)
         {

@@ -188,8 +188,11 @@ impl MembershipTarget {
         let has_last_step = |id| ctx.raft.matched(id) >= ctx.raft.last_change;
         // Nobody can vouch for an only voter, so a new one must have evidence on its disk, and so be fit.
         let is_fit = |id| leadership.peer(id).is_some_and(|peer| peer.health == Health::Fit);
-        // The same holds if the target needs a new voter because another is down, and so would not answer it.
-        let is_sure = |id| is_ready(id) && (voters.contains(&id) || is_fit(id));
+        // So must one that the target needs because another is down, which would not answer it. It need not lead.
+        let has_evidence = |id| {
+            leadership.peer(id).is_some_and(|it| matches!(it.health, Health::Fit | Health::Busy))
+        };
+        let is_sure = |id| is_ready(id) && (voters.contains(&id) || has_evidence(id));
         // mutant: needed_voter_has_evidence
         let survives_crash =
             target.iter().all(|&id| is_ready(id)) || quorum::is_majority(target, is_sure);

@@ -8,8 +8,10 @@
 
 **The cause.** A replica was being moved when another of the shard's voters was lost. The leader promoted the new replica as soon as it had caught up, and the new majority needed it. It crashed a millisecond later, before the tick at which its disk would have got evidence. So it was silent until every voter or a leader had answered it, and neither could.
 
-**The fix.** While a voter of the target is down, the voters change only if the target has a majority without the new ones that have yet to say that they are fit. A learner says so only once a crash would leave it with evidence. That was already asked of a group's only voter.
+**The fix.** While a voter of the target is down, the voters change only if the target has a majority without the new ones that have yet to say that a crash would leave them with evidence. That was already asked of a group's only voter.
 
-**The cost.** Such a move waits a tick longer. If the new replica is slow or its disk is full, the move waits until that ends, or the voter returns or is replaced, and the old voters serve meanwhile.
+The first form of the fix took that from a replica's fitness to lead. An independent model's test of it showed, in `slow_receiver_stalls_move`, that a move to a slow node then never ended. A replica without evidence now has a state of its own.
+
+**The cost.** Such a move waits a tick longer. If the new replica's disk is full, the move waits until that ends, or the voter returns or is replaced, and the old voters serve meanwhile.
 
 **The tests.** `a_new_voter_that_a_majority_needs_beside_a_lost_one_can_crash_at_any_moment`, whose mutant is `needed_voter_has_evidence`.

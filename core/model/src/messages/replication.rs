@@ -50,7 +50,7 @@ pub struct KnownIncarnations(pub BTreeMap<ReplicaId, u64>);
 pub enum Health {
     /// It would make a good leader.
     Fit,
-    /// It is behind with its disk, has yet to verify it, or has lately stalled or resigned.
+    /// It is behind with its disk, is on a slow node, or has lately stalled or resigned.
     Busy,
     /// Its disk is full. From a leader: the group takes no new writes for want of space, and
     /// the receiver should spend its reserve on these entries.
@@ -61,6 +61,8 @@ pub enum Health {
     FullWithReserve,
     /// From a follower: its disk is full, and further deletes should wait until it has freed earlier ones.
     Reclaiming,
+    /// Its disk has no evidence yet, so it would be silent after a crash.
+    Unverified,
 }
 
 /// Raft's messages, followed by those for ReadIndex, snapshots and recovery after a restart.

@@ -87,3 +87,14 @@ fn reads_do_not_come_to_rely_on_a_slow_follower_that_once_answered_first() {
         harness.within(within, |harness| harness.nodes[0].confirmed == round);
     }
 }
+
+#[test]
+fn a_replica_on_a_slow_node_becomes_a_voter_beside_a_lost_one() {
+    let mut harness = settled();
+    harness.kill(2);
+    harness.run(3000);
+    thinks_slow(&mut harness, &[0, 1, 3], 3);
+    harness.set_target(&[0, 2, 3], None);
+    harness.within(5000, |harness| harness.report(0).membership.voters.contains(&replica(3)));
+    harness.write(1);
+}

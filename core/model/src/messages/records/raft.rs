@@ -24,13 +24,14 @@ const COMMON_BYTES: usize = 42;
 /// The size of two numbers.
 const PAIR_BYTES: usize = 16;
 /// Each is sent as its place here.
-const HEALTHS: [Health; 6] = [
+const HEALTHS: [Health; 7] = [
     Health::Fit,
     Health::Busy,
     Health::Full,
     Health::Empty,
     Health::FullWithReserve,
     Health::Reclaiming,
+    Health::Unverified,
 ];
 
 /// The view of a flat [`Message`]. The same struct is written and read.
