@@ -13,7 +13,7 @@ import subprocess
 import threading
 import time
 
-from rig import BINARY, CONTROL, Cluster, SetUpFailed, eventually, judge, require
+from rig import BINARY, CONTROL, Cluster, SetUpFailed, eventually, judge
 
 DEAD, LEAVING, SLOW, VIA, PATIENCE = 0, 2, 3, 4, int(os.environ.get("PATIENCE", 40))
 

@@ -30,6 +30,7 @@
 | [tails-end-cluster](tails-end-cluster.md) | An acknowledged sale merged the tails of all its lists or sorted sets into one log entry, which was too large, and stopped every leader of its shard at every start. |
 | [third-round-unknown](third-round-unknown.md) | On slow disks, a batch of pipelined writes could commit and still be answered `UNKNOWN`, because its deadline allowed for one round after its Prepares and it needed two. |
 | [unknown-at-a-transfer](unknown-at-a-transfer.md) | A request could be answered `UNKNOWN` with no fault, if the shard of its ID changed leaders just as its 2 seconds ran out. |
+| [unmerged-tail-grows](unmerged-tail-grows.md) | Behind a lost anchor, a sorted set's tail grew until it could not be read, or until a commit that counted it stopped every leader of its shard. |
 | [unsent-withdrawal](unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
 | [parent-speaks-for-child](parent-speaks-for-child.md) | Only an attempt's anchor may say that it has not committed. Three paths let another shard say so, or let the anchor forget too soon. No release had them. |
 | [watch-misses-list-write](watch-misses-list-write.md) | `LSET`, `LTRIM`, `LMOVE` and `ZADD` did not fail a watch if they left every row as it was. |

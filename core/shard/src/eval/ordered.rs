@@ -160,7 +160,7 @@ pub fn run(
 
 /// Whether steps that remove so many members may leave notes. If that held at their vote, it holds at their commit.
 fn may_leave_notes(key: &Key, removals: u16, work: &mut RowWork) -> Result<bool, Reason> {
-    let own = &mut RowWork::default();
+    let own = &mut RowWork::new(Purpose::Trial, work.is_replay);
     let spare = with_rows(key, own, |rows| key.meta.kind.spare_members(rows, removals > 0));
     work.missing = std::mem::take(&mut own.missing);
     // mutant: note_never_empties

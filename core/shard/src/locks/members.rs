@@ -107,7 +107,8 @@ impl Members {
     /// not in memory.
     pub fn may_narrow(&self, (id, key): (KeyId, &Key), locks: &LockTable) -> Result<bool, Reason> {
         let is_read = self.claim.weight == 0;
-        Ok(self.may_share() && (is_read || self.has_room(locks.claims_on(id), key)?))
+        let is_open = || !locks.get(&LockId::whole(id)).is_some_and(|it| it.is_closed_to_sharers);
+        Ok(self.may_share() && (is_read || is_open() && self.has_room(locks.claims_on(id), key)?))
     }
 
     /// Replaces the request for the whole key, if it [may](Members::may_narrow). Returns whether it has.
@@ -154,6 +155,15 @@ impl LockTable {
         let inflated = self.get(&LockId::whole(key)).into_iter().flat_map(|it| it.anchors.keys());
         let light = self.light.on(key).filter(|hold| hold.request.claim.writes());
         inflated.chain(light.map(|hold| &hold.holder.anchor)).all(|&it| it == anchor)
+    }
+
+    /// Follows a merge that could not have its key. No more writers share that until the present ones have gone, or
+    /// its tail would grow for as long as one of them waited for its anchor.
+    pub fn close_to_sharers(&mut self, key: KeyId) {
+        if let Some(lock) = self.get_mut(&LockId::whole(key)) {
+            // mutant: unmerged_tail_stops_growing
+            lock.is_closed_to_sharers = lock.claims.writes();
+        }
     }
 
     /// What the holders of a key may do to it.

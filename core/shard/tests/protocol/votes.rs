@@ -183,6 +183,39 @@ fn a_commit_does_not_rewrite_more_of_a_tree_than_it_may_though_the_notes_are_sma
 }
 
 #[test]
+fn a_tail_that_cannot_be_merged_stops_growing_until_its_key_is_free() {
+    Threshold::shrink(tallyport_shard::MAX_MERGE_BYTES.bit());
+    let age = tallyport_shard::Tuning::default().max_attempt_age;
+    let mut harness = Harness::tuned(|tuning| tuning.shard.max_attempt_age = age);
+    harness.use_coordinator_ahead_by(0);
+    let name = |score| format!("{score:x<300}");
+    let add = |round: i64| steps("b1", [zadd(5 * round..5 * (round + 1), name)]);
+    run(&mut harness, add(0));
+    prepare(&mut harness, add(1));
+    // The late one of these begins a tail that no commit can afford.
+    commit_backwards(&mut harness, [add(2), add(3)]);
+    harness.kill_coordinator();
+    let news = [Kind::Resolve, Kind::Status];
+    news.into_iter().for_each(|kind| harness.delay(kind));
+    harness.pass(7000);
+    let is_added = |round: &i64| {
+        let before = harness.last_commit();
+        send(&mut harness, add(*round));
+        harness.pass(100);
+        harness.last_commit() != before
+    };
+    assert_eq!((4..50).take_while(is_added).count(), 1);
+    assert!(has_notes(&mut harness));
+
+    news.into_iter().for_each(|kind| harness.allow(kind));
+    harness.pass(10_000);
+    // It is shared again.
+    commit_backwards(&mut harness, [add(100), add(101)]);
+    let rank = SortedSet::op(&SortedSetStep::Rank(End::Highest, (*name(500)).into()));
+    assert_eq!(run(&mut harness, steps("b1", [rank])), [Output::Integer(9)]);
+}
+
+#[test]
 fn a_commit_that_takes_the_last_members_leaves_no_note_and_has_measured_its_merge() {
     // No commit can then afford a merge, and nothing else changes.
     Threshold::shrink(tallyport_shard::MAX_MERGE_BYTES.bit());

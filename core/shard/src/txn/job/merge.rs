@@ -2,8 +2,8 @@
 //!
 //! One begins when a commit could not afford a merge, or when a request that needs the order would be too large with
 //! it. It locks its key whole, as a transaction that began at that moment would, and changes nothing that a read
-//! can see. Yet the key gets a new version, which fails a watch. A job that cannot have its key gives up, and the
-//! next write that meets the tail begins another.
+//! can see. Yet the key gets a new version, which fails a watch. A job that cannot have its key gives up and closes it
+//! to further sharers. The next write that meets the tail begins another.
 
 use tallyport_model::{
     Blob, Clock, HashSet,
