@@ -13,6 +13,7 @@ from redis.backoff import NoBackoff
 from redis.client import NEVER_DECODE
 from redis.retry import Retry
 
+from .calls import Calls
 from .failover import NodeSelector
 from .identity import ClusterIdentity
 from .retry import RetryBudget, pauses
@@ -72,10 +73,7 @@ class Client:
         self._nodes: list[redis.Redis] = []
         self._numbers: dict[str, int] = {}
         self._adding = threading.Lock()
-        # A signal's handler may close the client, on a thread that holds this.
-        self._closing = threading.RLock()
-        self._calls: set[object] = set()
-        self._is_close_due = False
+        self._calls = Calls()
         self._selector = NodeSelector()
         for host in hosts:
             self._number_of(host)
@@ -138,15 +136,8 @@ class Client:
         return decode(self._send_until_final(command, **{NEVER_DECODE: True}))
 
     def _send_until_final(self, command: Sequence[Value], **options):
-        call = object()
-        try:
-            with self._closing:
-                self._calls.add(call)
+        with self._calls.counting():
             return self._send_and_resend(command, **options)
-        finally:
-            self._calls.discard(call)
-            if self._is_close_due:
-                self.close()
 
     def _send_and_resend(self, command: Sequence[Value], **options):
         deadline, backoff = time.monotonic() + self._patience, pauses()
@@ -202,7 +193,7 @@ class Client:
         with self._adding:
             if address not in self._numbers:
                 host, _, port = address.rpartition(":")
-                self._nodes.append(SharedRedis(host.strip("[]"), int(port), **self._options))
+                self._nodes.append(SharedRedis(host.strip("[]"), int(port), calls=self._calls, **self._options))
                 self._hosts.append(address)
                 self._numbers[address] = self._selector.add()
             return self._numbers[address]
@@ -217,12 +208,7 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections. If calls are under way, they go on, and the last of them does it."""
-        with self._closing:
-            self._is_close_due = True
-            if not self._calls:
-                self._is_close_due = False
-                for node in self._nodes:
-                    node.close()
+        self._calls.close()
 
     def __enter__(self) -> Client:
         return self

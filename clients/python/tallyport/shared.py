@@ -4,6 +4,7 @@ import sys
 
 import redis
 
+from .calls import Calls
 from .interruptions import DroppedIfInterrupted
 from .nested_errors import KeepingNestedErrors, mixed
 
@@ -35,6 +36,10 @@ class SharedPipeline(redis.client.Pipeline):
     # redis-py can also believe it after an EXEC that was sent by hand. A WatchError would have that block run again.
     _has_sent_exec = False
 
+    def __init__(self, calls: Calls, *arguments):
+        self._calls = calls
+        super().__init__(*arguments)
+
     def _admit(self, name):
         refuse(LASTING, name)
         self._may_leave_block_open |= first_word(name) in ("MULTI", "WATCH")
@@ -51,7 +56,8 @@ class SharedPipeline(redis.client.Pipeline):
         was_open, was_watching, had_sent_exec = self._may_leave_block_open, self.watching, self._has_sent_exec
         self._admit(command[0])
         try:
-            reply = super().immediate_execute_command(*command, **options)
+            with self._calls.counting():
+                reply = super().immediate_execute_command(*command, **options)
         except BaseException as error:
             self._has_lost_watch |= was_watching and not isinstance(error, (redis.ResponseError, redis.DataError))
             if had_sent_exec and isinstance(error, redis.WatchError):
@@ -71,7 +77,7 @@ class SharedPipeline(redis.client.Pipeline):
         return super().pipeline_execute_command(*command, **options)
 
     def pipeline(self, transaction=True, shard_hint=None):
-        return SharedPipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
+        return SharedPipeline(self._calls, self.connection_pool, self.response_callbacks, transaction, shard_hint)
 
     def execute(self, raise_on_error=True):
         return self._commit(super().execute, raise_on_error)
@@ -83,7 +89,8 @@ class SharedPipeline(redis.client.Pipeline):
             raise redis.ConnectionError(LOST_WATCH)
         handled = sys.exc_info()[1]
         try:
-            return send(*arguments, **options)
+            with self._calls.counting():
+                return send(*arguments, **options)
         except redis.WatchError as error:
             # redis-py also says this of a lost reply, although the block may have committed.
             if error.__context__ is not handled:
@@ -99,7 +106,8 @@ class SharedPipeline(redis.client.Pipeline):
         if self.connection:
             self.connection.deregister_connect_callback(self._refuse_to_reconnect)
         try:
-            super().reset()
+            with self._calls.counting():
+                super().reset()
         except BaseException:
             # The reply to its UNWATCH may still be owed.
             if self.connection:
@@ -109,6 +117,12 @@ class SharedPipeline(redis.client.Pipeline):
 
 
 class SharedRedis(redis.Redis):
+    def __init__(self, *arguments, calls: Calls | None = None, **options):
+        # redis-py builds further clients of this class itself, as `client()` does.
+        self._calls = calls or Calls()
+        super().__init__(*arguments, **options)
+        self._calls.add_node(self)
+
     @property
     def connection_pool(self) -> redis.ConnectionPool:
         return self._pool
@@ -121,7 +135,8 @@ class SharedRedis(redis.Redis):
 
     def execute_command(self, *command, **options):
         refuse(LASTING | OF_BLOCKS, command[0])
-        return super().execute_command(*command, **options)
+        with self._calls.counting():
+            return super().execute_command(*command, **options)
 
     def pipeline(self, transaction=True, shard_hint=None) -> SharedPipeline:
-        return SharedPipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
+        return SharedPipeline(self._calls, self.connection_pool, self.response_callbacks, transaction, shard_hint)

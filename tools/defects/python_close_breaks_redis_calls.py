@@ -1,0 +1,46 @@
+"""Threads share a client of the Python package and call `client.redis.incr`, and one thread closes the client. "If calls are under way, they
+go on", says `close`, but these raise ValueError or AttributeError, although they have taken effect. In the control nobody closes it.
+
+Promise: `Client.close`'s own; a call ends with its reply or a connection error (P197 by analogy).
+Cause: `Client.close` (clients/python/tallyport/client.py) waits only for `_calls`, which does not count those of `client.redis` or its pipelines."""
+
+import sys
+import threading
+import time
+from pathlib import Path
+
+import rig
+from rig import CONTROL, Cluster, judge, require
+
+sys.path.append(str(Path(rig.__file__).parents[2] / "clients/python"))
+from tallyport import Client
+
+
+def check():
+    with Cluster(memory_mib=256) as cluster:
+        odd, answered = [], []
+
+        def count(client, stop):
+            while not stop.is_set():
+                try:
+                    answered.append(client.redis.incr("n"))
+                except (ValueError, AttributeError) as error:
+                    odd.append(repr(error))
+                except Exception:
+                    answered.append(None)
+
+        for _ in range(20):
+            client, stop = Client([cluster.address(0)]), threading.Event()
+            threads = [threading.Thread(target=count, args=(client, stop)) for _ in range(8)]
+            [it.start() for it in threads]
+            time.sleep(0.1)
+            stop.set()
+            CONTROL or client.close()
+            [it.join() for it in threads]
+        require(
+            not odd,
+            f"{len(odd)} calls raised {set(odd)}; at least {int(cluster.client()('GET', 'n')) - len(answered)} took effect",
+        )
+
+
+judge(check)
