@@ -10,7 +10,7 @@ A node now migrates nothing while a peer runs an earlier release.
 
 **The fix.** A node whose directory has an earlier format first greets each address of `--join`, and up to eight members of its stored map. While one answers in an earlier format of messages, the node waits and says why. So the old binary can still take its place, and the node goes on by itself once the others have stopped. The package's advice now depends on the version that it replaces.
 
-**The first form of the fix** asked only `--join`. An independent model's test of it showed that a cluster's first node names only itself there, in `seed_node_migrates_alone`, and that `salvage` migrated too, in `salvage_migrates_alone`. That command now refuses such a directory.
+**The first form of the fix** asked only `--join`. An independent model's test of it showed that a cluster's first node names only itself there, in `seed_node_migrates_alone`, and that `salvage` migrated too, in `salvage_migrates_alone`. That command now refuses such a directory. The second form asked eight members, and another such test stopped exactly those, in `batch_migrates_alone`. Every member is now asked, 64 at a time, so a start that migrates waits half a second for each 64 that include one that is switched off.
 
 **What is left.** A node migrates if none of those peers can be reached just then, and one of disk format 7 asks only `--join`.
 

@@ -2,7 +2,7 @@
 //!
 //! Such a node could talk to none of its peers, and the earlier release would no longer open its files.
 
-use std::{collections::BTreeSet, thread::sleep, time::Duration};
+use std::{collections::BTreeSet, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use tallyport_placement::peers_in;
@@ -11,8 +11,8 @@ use tallyport_storage::unmigrated_record;
 use crate::{config::Config, peers::runs_earlier_release};
 
 const PAUSE: Duration = Duration::from_millis(250);
-/// So many members are asked, besides those of `--join`. One that is switched off takes half a second.
-const MOST_MEMBERS: usize = 8;
+/// So many peers are asked at once. One that is switched off takes half a second.
+const AT_ONCE: usize = 64;
 const READING_MEMORY: usize = 64 << 20;
 
 /// Returns once the directory may be opened.
@@ -26,9 +26,9 @@ pub fn await_earlier_peers(config: &Config) -> Result<()> {
     // Files that cannot be read are reported when they are opened.
     let record = unmigrated_record(&tallyport_storage::Config::new(&config.dir, READING_MEMORY, 1));
     let members = peers_in(record.ok().flatten().as_deref(), &config.peer_advertise);
-    let peers = BTreeSet::from_iter(config.join.iter().chain(members.iter().take(MOST_MEMBERS)));
+    let peers = Vec::from_iter(BTreeSet::from_iter(config.join.iter().chain(&members)));
     let mut named = None;
-    while let Some(peer) = peers.iter().find(|peer| runs_earlier_release(peer, config.tls())) {
+    while let Some(peer) = peers.chunks(AT_ONCE).find_map(|peers| find_earlier(peers, config)) {
         if named.replace(peer) != Some(peer) {
             tracing::warn!(
                 "{peer} runs an earlier release, and the two releases cannot run together. This \
@@ -36,7 +36,18 @@ pub fn await_earlier_peers(config: &Config) -> Result<()> {
                  it. To upgrade, stop every node, as docs/runbook/upgrade.md says"
             );
         }
-        sleep(PAUSE);
+        thread::sleep(PAUSE);
     }
     Ok(())
+}
+
+fn find_earlier<'a>(peers: &[&'a String], config: &Config) -> Option<&'a String> {
+    let tls = config.tls();
+    thread::scope(|scope| {
+        let ask = |&peer: &&'a String| {
+            scope.spawn(move || runs_earlier_release(peer, tls).then_some(peer))
+        };
+        let answers = Vec::from_iter(peers.iter().map(ask));
+        answers.into_iter().find_map(|answer| answer.join().expect("a greeting does not panic"))
+    })
 }
