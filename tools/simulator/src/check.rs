@@ -364,7 +364,9 @@ impl<'a> Replay<'a> {
     fn may_seem_written(&self, key: &Blob, since: Timestamp, heard: Time) -> bool {
         let timeline = &self.keys[key];
         let changed = timeline.later_than(since).iter().any(|version| version.sent <= heard);
-        let is_merged = |(merged, at): &(Blob, Timestamp)| merged == key && *at > since;
+        let is_merged = |((merged, at), proposed): (&(Blob, Timestamp), &Time)| {
+            merged == key && *at > since && *proposed <= heard
+        };
         changed
             || self.history.merges.iter().any(is_merged)
             || *timeline.value_at(since) == Value::Missing

@@ -713,7 +713,9 @@ fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, 
             for (key, at) in tallyport_shard::expiries_in(row, value) {
                 commits.push((history.saw_expiry(&key, at, wall, now), at));
             }
-            history.merges.extend(tallyport_shard::merges_in(row, value));
+            for merge in tallyport_shard::merges_in(row, value) {
+                history.merges.entry(merge).or_insert(now);
+            }
             for (attempt, at) in commits.into_iter().filter(|_| is_fact) {
                 history.saw_commit(attempt, at, now);
             }

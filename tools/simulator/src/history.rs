@@ -185,8 +185,8 @@ pub struct History {
     /// A tighter limit than usual on each call's steps, which leaves positions for more calls.
     pub steps_per_call: Option<u32>,
     pub owners: Owners,
-    /// Each key of whose long tail a leader has proposed to merge a part, with that commit's timestamp.
-    pub merges: BTreeSet<(Blob, Timestamp)>,
+    /// Each key of whose long tail a leader has proposed to merge a part, with that commit's timestamp, and when it did.
+    pub merges: BTreeMap<(Blob, Timestamp), Time>,
     /// A write with more steps than this may be refused as too large. It is missing if none may.
     pub max_write_steps: Option<usize>,
     /// The most that any wall clock is ahead.

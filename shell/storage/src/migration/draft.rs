@@ -7,7 +7,7 @@ use tallyport_model::{
     GroupId,
     codec::{self, Malformed},
     disk::{Applied, Entry, EntryKind},
-    rows::{Change, Changes, Query, names::Prefix},
+    rows::{Change, Changes, Query, compact, names::Prefix},
 };
 
 use super::{Conversion, Converted, Record, Rows};
@@ -138,7 +138,7 @@ fn ledger_at_end(
     let applied = applied.map(decode).transpose()?.filter(|it| it.replica == header.record.replica);
     let entries = entries_after(log, group, header, applied.map_or(0, |it| it.position.index))?;
     for entry in entries.iter().filter(|entry| entry.kind == EntryKind::Rows) {
-        for change in Changes::decode(&entry.body) {
+        for change in Changes::decode(&compact::expand(&entry.body)) {
             match change? {
                 Change::Put { row, value } | Change::Create { row, value } => {
                     rows.extend(row.starts_with(LEDGER).then(|| (row.into(), value.into())));
@@ -187,7 +187,7 @@ impl Chain<'_> {
             return Ok(entry);
         }
         let mut body = Changes::default();
-        for change in Changes::decode(&entry.body) {
+        for change in Changes::decode(&compact::expand(&entry.body)) {
             let change = change?;
             let converted = match change {
                 Change::Put { row, value } | Change::Create { row, value } => {
@@ -211,7 +211,9 @@ impl Chain<'_> {
                 _ => body.push(change),
             }
         }
-        Ok(Entry { body: body.take(), ..entry })
+        let body = body.take();
+        let is_plain = body.len() <= compact::MAX_PLAIN_BYTES.get();
+        Ok(Entry { body: if is_plain { body } else { compact::compact(&body).into() }, ..entry })
     }
 
     /// Only the first conversion is asked, since the rows are in its format.

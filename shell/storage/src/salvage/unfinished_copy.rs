@@ -9,7 +9,7 @@ use std::{cell::Cell, io};
 use tallyport_model::{
     Blob, GroupId,
     disk::EntryKind,
-    rows::{Change, Changes, Query, names::Prefix},
+    rows::{Change, Changes, Query, compact, names::Prefix},
 };
 
 use super::Replica;
@@ -49,8 +49,9 @@ pub(super) fn judge(
 
 /// One of a replica's own records, as the entries that are kept leave it. It fails at damage in the engine.
 fn row(replica: &Replica, name: &[u8], engine: &Engine) -> Result<Option<Blob>, ()> {
-    let changes = replica.entries.iter().filter(|it| it.kind == EntryKind::Rows);
-    let changes = changes.flat_map(|entry| Changes::decode(&entry.body).map_while(Result::ok));
+    let entries = replica.entries.iter().filter(|it| it.kind == EntryKind::Rows);
+    let bodies = Vec::from_iter(entries.map(|entry| compact::expand(&entry.body)));
+    let changes = bodies.iter().flat_map(|body| Changes::decode(body).map_while(Result::ok));
     let logged = changes.filter_map(|change| match change {
         Change::Put { row, value } | Change::Create { row, value } if row == name => {
             Some(Some(value))

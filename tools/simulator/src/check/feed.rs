@@ -224,7 +224,7 @@ impl<'a> FeedCheck<'a> {
         };
         let Some(commit) = self.commits.get(&position.at).into_iter().flatten().find(is_it) else {
             if let ([own], None) = (&keys[..], receipt)
-                && self.replay.history.merges.contains(&(own.key.clone(), position.at))
+                && self.replay.history.merges.contains_key(&(own.key.clone(), position.at))
             {
                 let value = self.replay.keys[&own.key].value_at(position.at);
                 return check_changes(transaction, &own.key, (value, value)).map(|()| None);
