@@ -106,8 +106,7 @@ class SharedPipeline(redis.client.Pipeline):
         if self.connection:
             self.connection.deregister_connect_callback(self._refuse_to_reconnect)
         try:
-            with self._calls.counting():
-                super().reset()
+            super().reset()
         except BaseException:
             # The reply to its UNWATCH may still be owed.
             if self.connection:

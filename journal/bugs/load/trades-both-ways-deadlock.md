@@ -48,6 +48,8 @@ Races for a prize, beside two hot keys that every racer sets, are slower. These 
 | 777036, at 3 ms | 54 | 34 | 47 |
 | 900000100, at 3 ms among 240 coordinators | 278 | 58 | 182 |
 
+An independent model's test of the fix found a worse case on real nodes, `race_with_hot_key_is_slower`. If the prize's shard is the later one, and also has an unrelated hot key that is overwritten, a race had about 60 winners in two seconds, against 154 to 233. A rank is a whole shard's, so the prize loses its place. That is left open, since the deadlock was worse.
+
 The numbered drop with a fee did not change. Three runs of each build in turn, with 512 connections in a closed loop, gave 24,300 to 25,200 purchases a second before and 24,800 to 25,600 after.
 Two messages between nodes changed, and nothing that is stored.
 
