@@ -449,7 +449,7 @@ impl Replica {
         if let Some(leader) = self.leader_state.leader_mut() {
             let is_full = self.raft.is_full();
             leader.refuse_writes(is_full);
-            leader.save_space(is_full || ctx.router.is_disk_nearly_full, now);
+            leader.save_space(ctx.router.is_disk_nearly_full, now);
             leader.hold_deletes(is_full && self.raft.is_reclaiming());
             leader.note_reserve(match self.raft.has_spare_reserve() {
                 Some(true) => shard::Reserve::Spare,

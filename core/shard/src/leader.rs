@@ -513,10 +513,12 @@ impl Leader {
         self.disk_is_full = disk_is_full;
     }
 
-    /// While disks are full or nearly so, and for a while after that, deletes log as little as they can.
+    /// While disks are full or nearly so, and for a while after that, deletes log less. Call it after
+    /// [`Leader::refuse_writes`].
     #[inline]
-    pub fn save_space(&mut self, is_short: bool, now: Instant) {
-        self.outbox.saves_space = self.full_disk_allowance.must_save_space(is_short, now);
+    pub fn save_space(&mut self, is_nearly_full: bool, now: Instant) {
+        self.outbox.saving =
+            self.full_disk_allowance.saving(self.disk_is_full, is_nearly_full, now);
     }
 
     /// While those disks have yet to free what was deleted, no more is. Reads and resolves go on.

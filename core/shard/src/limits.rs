@@ -668,7 +668,9 @@ pub(crate) mod overlay {
     /// A change that deletes a range slows the engine's reads a little, so it must spare the log this much,
     /// and is made for an ordinary key only on disks that are short of space.
     pub const EMPTIED_BYTES: Threshold = Threshold::new(64 << 10, 40);
-    pub const EMPTIED_BYTES_IF_FULL: Threshold = Threshold::new(1 << 10, 10);
+    pub const EMPTIED_BYTES_IF_NEARLY_FULL: Threshold = Threshold::new(1 << 10, 10);
+    /// Below this, the ranges would take more space in the engine than they spare the log.
+    pub const EMPTIED_BYTES_IF_FULL: Threshold = Threshold::new(128, 10);
     pub const LONG_KEY_BYTES: Threshold = Threshold::new(256, 1);
     /// A hash with more fields than this is deleted without a removal for each.
     pub const MAX_REMOVED_AT_ONCE: u64 = 1024;

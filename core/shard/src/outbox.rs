@@ -19,6 +19,7 @@ use tallyport_model::{
 use crate::{
     Effect,
     ids::{BatchId, RoundId},
+    limits::full_disk::Saving,
     limits::outbox::MAX_SPARE_BUFFERS,
 };
 
@@ -47,8 +48,7 @@ pub struct Outbox {
     scratch: Vec<u8>,
     /// The size of the large replies, made since the last batch, that the open one does not hold.
     pub reply_bytes: usize,
-    /// The disks are short of space, so a change is logged in its shortest form, though that slows the engine.
-    pub saves_space: bool,
+    pub saving: Saving,
     /// Whether somebody outside is waiting for the open batch.
     urgent: bool,
     /// The last batch of earlier leaders that a standby followed. Ours are counted on from it.

@@ -26,6 +26,7 @@ use crate::{
         BURST, BYTES_A_SECOND, ENTRY_BYTES, RECEIPT_BYTES, SAVING_TIME, SWEEP_LEAD, SWEEP_STEP,
     },
     mvcc::{cache::Cache, header::Value, key::Key, overlay::Overlay},
+    row_keys,
 };
 
 /// How much of their reserve the shard's full disks have left. Its number is what a byte then costs.
@@ -40,12 +41,24 @@ pub enum Reserve {
     Short = 8,
 }
 
+/// How hard a shard tries to log little, although that slows the engine.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+pub enum Saving {
+    #[default]
+    Nothing,
+    /// Its disk is nearly full, as it may be for months. Large collections are deleted by one change.
+    Some,
+    /// Its disks are full, or have just been. Small collections are too, and the sweep is rationed.
+    Most,
+}
+
 /// Each has its own bucket, so that renewing lifetimes leaves room for the receipts of a cure.
 #[derive(Default)]
 pub struct Allowance {
     pub reserve: Reserve,
     pub is_reclaiming: bool,
-    saves_space_until: Instant,
+    saves_some_until: Instant,
+    saves_most_until: Instant,
     /// The latest entry that has taken a request, and the most that its requests will log.
     entry: (BatchId, usize),
     receipts: Bucket,
@@ -66,11 +79,20 @@ pub enum Finder {
 impl Allowance {
     /// A leader hears only whether a follower is full, and one that has just ceased to be has little room.
     #[inline]
-    pub fn must_save_space(&mut self, is_short: bool, now: Instant) -> bool {
-        if is_short {
-            self.saves_space_until = now + SAVING_TIME;
+    pub fn saving(&mut self, is_full: bool, is_nearly_full: bool, now: Instant) -> Saving {
+        if is_full {
+            self.saves_most_until = now + SAVING_TIME;
         }
-        now < self.saves_space_until
+        if is_nearly_full {
+            self.saves_some_until = now + SAVING_TIME;
+        }
+        if now < self.saves_most_until {
+            Saving::Most
+        } else if now < self.saves_some_until {
+            Saving::Some
+        } else {
+            Saving::Nothing
+        }
     }
 
     /// Whether the full disks can afford to log the plan's writes now. If so, they are counted against the
@@ -82,8 +104,15 @@ impl Allowance {
         cache: &Cache,
         (open, is_empty): (BatchId, bool),
     ) -> bool {
-        let bytes: usize =
-            plan.written(evaluation).map(|(key, new)| new.logged_bytes(&cache[key])).sum();
+        let logged = |(key, new): (_, &Overlay)| {
+            // A record in history names each field, however the rows are deleted.
+            if !cache.records_history && new.empties_bulky_key(&cache[key], Saving::Most) {
+                new.logged_bytes_but_fields(&cache[key]) + row_keys::row_overhead(&cache[key].name)
+            } else {
+                new.logged_bytes(&cache[key])
+            }
+        };
+        let bytes: usize = plan.written(evaluation).map(logged).sum();
         if bytes == 0 {
             return true;
         }

@@ -21,9 +21,10 @@ use self::changed::ChangedFields;
 use crate::{
     limits::{
         fields::MAX_PACKED_FIELDS,
+        full_disk::Saving,
         overlay::{
-            EMPTIED_BYTES, EMPTIED_BYTES_IF_FULL, LONG_KEY_BYTES, MAX_REMOVED_AT_ONCE,
-            NAME_BYTES_PER_EFFORT,
+            EMPTIED_BYTES, EMPTIED_BYTES_IF_FULL, EMPTIED_BYTES_IF_NEARLY_FULL, LONG_KEY_BYTES,
+            MAX_REMOVED_AT_ONCE, NAME_BYTES_PER_EFFORT,
         },
     },
     mvcc::{
@@ -81,6 +82,12 @@ pub struct Overlay {
     pub sharing: Option<u16>,
     /// Whether they have left a note although it was their turn, and nobody else is sure to merge it.
     pub owes_merge: bool,
+}
+
+/// At least what it takes to log one of the key's rows, apart from a field's name.
+#[inline]
+fn row_bytes(key: &Key, value: Option<&Blob>) -> usize {
+    row_keys::row_overhead(&key.name) + value.map_or(0, |value| value.len())
 }
 
 impl Overlay {
@@ -211,16 +218,19 @@ impl Overlay {
 
     /// At least what committing this would log. Each row repeats the key's name.
     pub fn logged_bytes(&self, key: &Key) -> usize {
-        let row = |value: Option<&Blob>| {
-            row_keys::row_overhead(&key.name) + value.map_or(0, |value| value.len())
-        };
         let fields =
-            self.fields.iter().map(|(field, value)| field.name.len() + row(value.as_ref()));
+            self.fields.iter().map(|(field, new)| field.name.len() + row_bytes(key, new.as_ref()));
+        self.logged_bytes_but_fields(key) + fields.sum::<usize>()
+    }
+
+    /// The same without the changes to single fields.
+    #[inline]
+    pub fn logged_bytes_but_fields(&self, key: &Key) -> usize {
         let is_long = self.value.is_long_text(key.space) || key.value.is_long_text(key.space);
         let expiries = [key.meta, self.meta].map(|meta| meta.expires.is_some());
         let others =
             [is_long, self.deletes_all_fields].into_iter().chain(expiries).filter(|&it| it).count();
-        row(self.text_to_log(key)) + MAX_HEAD_BYTES + others * row(None) + fields.sum::<usize>()
+        row_bytes(key, self.text_to_log(key)) + MAX_HEAD_BYTES + others * row_bytes(key, None)
     }
 
     /// At least what recording this in history adds to the log, apart from old values. An intent is measured
@@ -247,11 +257,16 @@ impl Overlay {
     /// Whether it removes all the rows of a collection, and their names are many bytes. To log each removal
     /// would take as much space as the rows do, which a full disk lacks.
     #[cold]
-    pub fn empties_bulky_key(&self, key: &Key) -> bool {
+    pub fn empties_bulky_key(&self, key: &Key, saving: Saving) -> bool {
+        let least = match saving {
+            Saving::Nothing => return false,
+            Saving::Some => EMPTIED_BYTES_IF_NEARLY_FULL.get(),
+            Saving::Most => EMPTIED_BYTES_IF_FULL.get(),
+        };
         let name = |(field, _): (&FieldKey, _)| key.name.len() + field.name.len();
         self.value.fields() == 0
             && key.value.fields() > 1
-            && self.fields.iter().map(name).sum::<usize>() >= EMPTIED_BYTES_IF_FULL.get()
+            && self.fields.iter().map(name).sum::<usize>() >= least
     }
 
     /// Whether the key has a long string that the steps left alone. It may not be in memory.

@@ -1,6 +1,9 @@
 //! A delete takes space before it frees any, so full disks take no more than they can afford.
 
-use tallyport_model::history::HistoryRequest;
+use tallyport_model::{
+    history::HistoryRequest,
+    rows::{Change, Changes},
+};
 
 use crate::{cache::fill, harness::Harness, history, shard::Shard};
 
@@ -89,4 +92,48 @@ fn a_full_shard_puts_few_deletes_into_each_entry() {
     assert_eq!(rows(&mut harness, 1), before);
     let largest = harness.shard('b').log[entries..].iter().map(|it| it.len()).max().unwrap();
     assert!(largest < 128 << 10, "{largest}");
+}
+
+#[test]
+fn a_full_shard_deletes_small_collections_by_one_change_each() {
+    let mut harness = Harness::new();
+    let keys: Vec<_> = (0..20).map(|n| format!("b{n:0>30}")).collect();
+    keys.iter().for_each(|key| fill(&mut harness, key, 0..30));
+    set_disks(&mut harness, false);
+    let entries = harness.shard('b').log.len();
+    assert_eq!(harness.run(&format!("DEL {}", keys.join(", DEL "))), "ok");
+    let ranges = |entry: &[u8]| {
+        Changes::decode(entry).filter(|it| matches!(it, Ok(Change::DeleteAll { .. }))).count()
+    };
+    assert_eq!(harness.shard('b').log[entries..].iter().map(|it| ranges(it)).sum::<usize>(), 20);
+}
+
+/// How many rows are left of 200 hashes, soon after they have all expired.
+fn left_after_expiry(fields: usize, set_disks: impl Fn(&mut Harness)) -> usize {
+    let mut harness = Harness::new();
+    let (end, before) = (harness.shard('b').clock.wall() + 1000, rows(&mut harness, 1));
+    for key in (0..200).map(|n| format!("b{n}")) {
+        fill(&mut harness, &key, 0..fields);
+        assert_eq!(harness.run(&format!("EXPIRE {key} {end}")), "ok");
+    }
+    set_disks(&mut harness);
+    while rows(&mut harness, 1) == before + 200 * (fields + 1) {
+        harness.pass(10);
+    }
+    harness.pass(20);
+    rows(&mut harness, 1) - before
+}
+
+#[test]
+fn a_disk_that_is_only_nearly_full_does_not_slow_expiry() {
+    let nearly_fill = |harness: &mut Harness| {
+        let Shard { leader, clock, .. } = harness.shard('b');
+        leader.save_space(true, clock.now());
+    };
+    assert_eq!([100, 500].map(|fields| left_after_expiry(fields, nearly_fill)), [0; 2]);
+}
+
+#[test]
+fn a_full_shard_charges_an_expiry_only_for_what_it_logs() {
+    assert_eq!(left_after_expiry(500, |harness| set_disks(harness, false)), 0);
 }

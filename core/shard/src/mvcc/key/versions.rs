@@ -6,6 +6,7 @@ use super::Key;
 use crate::{
     cost::Cost,
     ids::KeyId,
+    limits::full_disk::Saving,
     mvcc::{
         fields::Fields,
         header::{Growth, KeyMeta, Value},
@@ -137,8 +138,8 @@ impl Key {
     ) {
         let past = self.past;
 
-        let is_emptied =
-            overlay.empties_long_key(self) || outbox.saves_space && overlay.empties_bulky_key(self);
+        let is_emptied = overlay.empties_long_key(self)
+            || outbox.saving != Saving::Nothing && overlay.empties_bulky_key(self, outbox.saving);
         if is_emptied || !self.can_undo(overlay) || overlay.meta != self.meta {
             self.begin_rare_commit(overlay, (at, is_emptied), undo_log, outbox);
         }

@@ -19,7 +19,7 @@ use crate::{
     },
     keyspace::{clocks::Arrived, expiry, gate::Passage, lifetimes, steps},
     limits::{
-        full_disk::Finder,
+        full_disk::{Finder, Saving},
         repeated_names::{self, IfSpent},
     },
     mvcc::{cache::BlockedRequest, census::ReadPoint},
@@ -273,7 +273,7 @@ impl Leader {
         let is_rationed = match job.task {
             // The request that began it expects its key to be gone.
             Task::Expire(Finder::Request) => false,
-            Task::Expire(Finder::Sweep) => self.outbox.saves_space,
+            Task::Expire(Finder::Sweep) => self.outbox.saving == Saving::Most,
             _ => self.disk_is_full,
         };
         if is_rationed
