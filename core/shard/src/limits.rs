@@ -11,6 +11,7 @@ pub mod large_edits;
 pub mod log_queue;
 pub mod old_versions;
 pub mod repeated_names;
+pub mod saving;
 pub mod shared_room;
 pub mod turn_budget;
 

@@ -19,8 +19,8 @@ use tallyport_model::{
 use crate::{
     Effect,
     ids::{BatchId, RoundId},
-    limits::full_disk::Saving,
     limits::outbox::MAX_SPARE_BUFFERS,
+    limits::saving::Saving,
 };
 
 /// An owned message and its receiver. Those that every trade needs are written as views instead.

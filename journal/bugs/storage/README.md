@@ -50,6 +50,8 @@
 | [salvage-empties-new-shard](salvage-empties-new-shard.md) | Damage to a split's copy in the only log left the new shard's sound keys neither served nor listed, and `salvage` now lists them. |
 | [salvage-listing-fills-disk](salvage-listing-fills-disk.md) | `salvage` failed and left the disk full if its listing did not fit, and now it succeeds and says how to get the listing elsewhere. |
 | [deletes-eat-the-reserve](deletes-eat-the-reserve.md) | Deleting sets took the whole reserve of full disks before it freed anything, and deletes now wait until earlier ones have been compacted. |
+| [expiry-crawls-on-nearly-full-disk](expiry-crawls-on-nearly-full-disk.md) | The ration of deletes slowed the expiry of sets on a disk that was 65% used, and it now applies only on full disks and charges what is logged. |
+| [flushall-eats-the-reserve](flushall-eats-the-reserve.md) | A `FLUSHALL` of small hashes logged more than the reserve of small disks, and a full shard now deletes each of them by one change. |
 | [deletions-counted-in-rows](deletions-counted-in-rows.md) | Thirty small sets made a node rewrite its engine again and again, while large values that were most of its data gave nothing back, and now a deletion counts for the bytes that it frees. |
 | [deleted-rows-slow-scans](deleted-rows-slow-scans.md) | A page of `SCAN` and each poll of the index of expiries passed every deleted row in their way, and now the poll has an end and such rows are compacted away. |
 | [unit-kills-cold-reads](unit-kills-cold-reads.md) | A child process now tries `cachestat` before the node relies on it, and the unit makes an unknown call fail instead of killing. |

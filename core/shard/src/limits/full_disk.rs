@@ -22,8 +22,11 @@ use tallyport_model::Instant;
 use crate::{
     eval::plan::{Evaluation, Plan},
     ids::BatchId,
-    limits::disk_reserve::{
-        BURST, BYTES_A_SECOND, ENTRY_BYTES, RECEIPT_BYTES, SAVING_TIME, SWEEP_LEAD, SWEEP_STEP,
+    limits::{
+        disk_reserve::{
+            BURST, BYTES_A_SECOND, ENTRY_BYTES, RECEIPT_BYTES, SAVING_TIME, SWEEP_LEAD, SWEEP_STEP,
+        },
+        saving::Saving,
     },
     mvcc::{cache::Cache, header::Value, key::Key, overlay::Overlay},
     row_keys,
@@ -39,17 +42,6 @@ pub enum Reserve {
     Unknown = 1,
     /// One that a commit needs has used most of it.
     Short = 8,
-}
-
-/// How hard a shard tries to log little, although that slows the engine.
-#[derive(Default, Clone, Copy, PartialEq, Eq)]
-pub enum Saving {
-    #[default]
-    Nothing,
-    /// Its disk is nearly full, as it may be for months. Large collections are deleted by one change.
-    Some,
-    /// Its disks are full, or have just been. Small collections are too, and the sweep is rationed.
-    Most,
 }
 
 /// Each has its own bucket, so that renewing lifetimes leaves room for the receipts of a cure.

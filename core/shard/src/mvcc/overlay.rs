@@ -21,11 +21,11 @@ use self::changed::ChangedFields;
 use crate::{
     limits::{
         fields::MAX_PACKED_FIELDS,
-        full_disk::Saving,
         overlay::{
             EMPTIED_BYTES, EMPTIED_BYTES_IF_FULL, EMPTIED_BYTES_IF_NEARLY_FULL, LONG_KEY_BYTES,
             MAX_REMOVED_AT_ONCE, NAME_BYTES_PER_EFFORT,
         },
+        saving::Saving,
     },
     mvcc::{
         fields::{self, Entry, Name},

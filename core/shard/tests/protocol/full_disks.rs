@@ -98,7 +98,7 @@ fn a_full_shard_puts_few_deletes_into_each_entry() {
 fn a_full_shard_deletes_small_collections_by_one_change_each() {
     let mut harness = Harness::new();
     let keys: Vec<_> = (0..20).map(|n| format!("b{n:0>30}")).collect();
-    keys.iter().for_each(|key| fill(&mut harness, key, 0..30));
+    keys.iter().for_each(|key| fill(&mut harness, key, 0..10));
     set_disks(&mut harness, false);
     let entries = harness.shard('b').log.len();
     assert_eq!(harness.run(&format!("DEL {}", keys.join(", DEL "))), "ok");

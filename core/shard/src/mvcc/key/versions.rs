@@ -6,7 +6,7 @@ use super::Key;
 use crate::{
     cost::Cost,
     ids::KeyId,
-    limits::full_disk::Saving,
+    limits::saving::Saving,
     mvcc::{
         fields::Fields,
         header::{Growth, KeyMeta, Value},

@@ -19,8 +19,9 @@ use crate::{
     },
     keyspace::{clocks::Arrived, expiry, gate::Passage, lifetimes, steps},
     limits::{
-        full_disk::{Finder, Saving},
+        full_disk::Finder,
         repeated_names::{self, IfSpent},
+        saving::Saving,
     },
     mvcc::{cache::BlockedRequest, census::ReadPoint},
     txn::{
