@@ -20,3 +20,5 @@ A request is still admitted whatever its size. So one whose keys' names alone co
 `flushall_of_long_keys_eats_the_reserve.py` shows that with keys of 200 bytes on disks of 200 MiB, and is expected to fail. With keys of 300 bytes, that `FLUSHALL` is refused with an error and takes no space.
 
 Such a request should be refused. A fixed limit would refuse what a large disk can well afford, and a leader knows neither how much its followers have left nor what the request logs on other shards. There was no time to tell it.
+
+The margin is thin for smaller requests too. Pipelines of ten `DEL`s, each of 1,000 sets of 20 members, took disks of 200 MiB down to between 0 and 7 MiB. Writes resumed in all of six runs. Before the fix they resumed in five of six.
