@@ -1,4 +1,4 @@
-"""Small disks fill with strings whose keys have 200 bytes, and the operator sends one `FLUSHALL`. Reads and deletes must go on,
+"""Small disks fill with strings whose keys have 180 bytes, and the operator sends one `FLUSHALL`. Reads and deletes must go on,
 and the space must come back (P77, N22). Instead the one request takes the whole reserve.
 
 Cause: `admit_to_log` (core/shard/src/limits/full_disk.rs) admits the first request of an entry whatever its size, and each name is
@@ -12,7 +12,7 @@ from rig import judge
 
 
 def write(n):
-    return ("SET", hashlib.shake_128(str(n).encode()).hexdigest(100), os.urandom(VOLUME_MIB * 17))
+    return ("SET", hashlib.shake_128(str(n).encode()).hexdigest(90), os.urandom(VOLUME_MIB * 17))
 
 
 judge(lambda: check(write))

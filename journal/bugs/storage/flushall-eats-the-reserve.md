@@ -17,7 +17,7 @@ A `FLUSHALL` of small hashes logged more than the reserve of small disks, and a 
 ## What is left
 
 A request is still admitted whatever its size. So one whose keys' names alone come to much of the reserve can use it up, as can one that removes as many bytes of single members.
-`flushall_of_long_keys_eats_the_reserve.py` shows that with keys of 200 bytes on disks of 200 MiB, and is expected to fail. With keys of 300 bytes, that `FLUSHALL` is refused with an error and takes no space.
+`flushall_of_long_keys_eats_the_reserve.py` shows that with keys of 180 bytes on disks of 200 MiB, and is expected to fail. With keys of 300 bytes, that `FLUSHALL` is refused with an error and takes no space.
 
 Such a request should be refused. A fixed limit would refuse what a large disk can well afford, and a leader knows neither how much its followers have left nor what the request logs on other shards. There was no time to tell it.
 
