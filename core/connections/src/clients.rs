@@ -135,6 +135,8 @@ pub struct Clients<S> {
     deliveries: VecDeque<Owed>,
     /// The unsubscriptions that wait for held messages, and until when.
     leavers: VecDeque<(Instant, Ticket)>,
+    /// No connection has a later `suspect_until`.
+    suspects_until: Instant,
     delivered_in_turn: usize,
     large_requests: LargeRequests,
     /// The last call that is known to have joined an earlier copy of itself.
@@ -182,6 +184,7 @@ impl<S: Stream> Clients<S> {
             key_count: Default::default(),
             deliveries: VecDeque::new(),
             leavers: VecDeque::new(),
+            suspects_until: Instant(0),
             delivered_in_turn: 0,
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,

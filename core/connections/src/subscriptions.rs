@@ -198,7 +198,7 @@ impl Subscribers for ClientLoad {
             })
         };
         let outputs = ops.iter().map(serve).collect();
-        self.release(&mut lock(&self.subscriptions));
+        self.finish_round(&mut lock(&self.subscriptions));
         Some(outputs)
     }
 
@@ -212,5 +212,6 @@ impl Subscribers for ClientLoad {
         let mut subscriptions = lock(&self.subscriptions);
         subscriptions.seal();
         self.close_subscribers(at);
+        self.close_leavers(at);
     }
 }

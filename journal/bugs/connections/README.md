@@ -43,6 +43,7 @@
 | [late-under-tls](late-under-tls.md) | TLS hid from a node that its input had been cut in the middle of a command, so it took an abandoned backlog for new writes and ran it. |
 | [late-write](late-write.md) | A node that was resumed after a pause ran the writes that had waited for it, over newer values that had been acknowledged meanwhile. |
 | [lettuce-pauses-after-reset](lettuce-pauses-after-reset.md) | This is open: a tail that has lost its `TXID`, and whose caller pauses before `EXEC`, is taken for plain writes. |
+| [leaver-escapes-gap](leaver-escapes-gap.md) | A gap now also closes a connection that has heard a message, and has unsubscribed in the last 30 seconds. |
 | [lettuce-reorders-tail](lettuce-reorders-tail.md) | Lettuce can resend a tail in another order than its caller gave, and the node ran the writes that came after the `EXEC`. |
 | [lettuce-replays-block-tail](lettuce-replays-block-tail.md) | After a broken connection Lettuce resent the unanswered part of a block, and the node ran each of its commands with no ID. |
 | [lettuce-replays-long-tail](lettuce-replays-long-tail.md) | The node knew a tail with no `TXID` only if its `EXEC` came in the same read as its first command. |
@@ -121,6 +122,7 @@
 | [ticket-wraps-into-workers-own](ticket-wraps-into-workers-own.md) | A caller's tickets now wrap below those that a worker keeps for itself. |
 | [tls-pipeline-paid-twice](tls-pipeline-paid-twice.md) | After a pause, the segments of a TLS record passed for the commands of many callers, so the node hung up and redis-py repeated its writes. |
 | [unlisted-library-pays-twice](unlisted-library-pays-twice.md) | A node that was cut off trusted every library but two to resend only what was unanswered, and it now trusts only those that it knows. |
+| [unheard-messages-close-others](unheard-messages-close-others.md) | They now have as much room as messages that have subscribers, and a plain one for which there is no room leaves nothing behind. |
 | [unsubscribe-drops-messages](unsubscribe-drops-messages.md) | A subscriber that unsubscribed lost the messages that its worker had yet to deliver, although `PUBLISH` had counted it for each. |
 | [unsubscribe-waits-for-dead-node](unsubscribe-waits-for-dead-node.md) | It now waits only for messages that have counted its connection, and for 2.5 seconds at most. |
 | [vanished-clients-stay](vanished-clients-stay.md) | A client whose machine had vanished stayed for 16 minutes, since the keepalive's probes were left to the kernel. |

@@ -22,7 +22,7 @@ After a gap, a held message may be older than one that was lost, so no newcomer 
 |---|---|
 | `newcomer_hears_stale_and_misses_next` | A newcomer got a block's held message, but not the plain `PUBLISH` behind it. |
 | `leaver_hears_later_without_earlier` | A leaver got a later commit's message, which had counted it, and not an earlier one's. `46479ff47` has that too. |
-| `unheard_messages_close_subscribers` | Messages that were held only for possible newcomers closed every subscriber. Their texts now have a bound of their own, past which only a newcomer to that channel is closed. |
+| `unheard_messages_close_subscribers` | Messages that were held only for possible newcomers closed every subscriber. Their texts now have [a bound of their own](unheard-messages-close-others.md), past which only a newcomer to that channel is closed. |
 | `leavers_stall_their_node` | Each leaver looked through all held messages. They are now counted by topic. |
 
 **Options that were wrong.** Keeping the earlier commit's message from the newcomer loses it whenever the two only share a slot, and their timestamps are against real time. Giving a newcomer only the messages that have been passed is not monotone, since it can then get one and miss the next. Narrowing the promise to declared keys is no fix.

@@ -81,6 +81,11 @@ pub(super) struct Connection<S> {
     pub first_message: u64,
     /// Whether it has been given any since, so that to pass over one would leave a hole.
     pub has_heard: bool,
+    /// Since when it has been a subscriber that is given messages. This outlasts its subscriptions until
+    /// `suspect_until`.
+    pub hearing_since: Option<Instant>,
+    /// Until when a gap closes it for the sake of subscriptions that it has ended.
+    pub suspect_until: Instant,
     /// Its commands in the current period of [`balance`](super::balance).
     pub recent_commands: u64,
     /// Whether it is left unread so that it can move to another worker, and when that may next be tried.
@@ -120,6 +125,8 @@ impl<S: Stream> Connection<S> {
             subscribed_at: Instant(0),
             first_message: 0,
             has_heard: false,
+            hearing_since: None,
+            suspect_until: Instant(0),
             recent_commands: 0,
             is_leaving: false,
             stays_until: Instant(0),

@@ -29,6 +29,7 @@ impl<S: Stream> Clients<S> {
                     self.deliveries.push_back(Owed::Confirmation(ticket))
                 }
                 Notice::Gap(at) => self.close_subscribers(at),
+                Notice::GapForLeavers(at) => self.close_recent_leavers(at, now),
                 Notice::Survey(ticket, call, found) => self.survey(ticket, call, found, now),
             }
         }

@@ -17,6 +17,8 @@ const MAX_UNSENT_BYTES: usize = 16 << 20;
 const MAX_LEAVING_TIME: Duration = Duration::from_millis(2500);
 const MESSAGES_HELD: &str =
     "UNAVAILABLE some of this subscriber's messages are held up, so it is closed";
+/// A node learns of a gap only later, so one that shows within this time closes a connection that has unsubscribed.
+const SUSPECT_TIME: Duration = Duration::from_secs(30);
 
 /// What a worker has yet to give its subscribers, in order.
 pub(super) enum Owed {
@@ -34,7 +36,12 @@ impl<S: Stream> Clients<S> {
         now: Instant,
     ) {
         let key = self.key_of(ticket).expect("it has just asked");
+        let connection = &mut self.connections[key];
         if !is_adding {
+            self.suspects_until = now + SUSPECT_TIME;
+            connection.suspect_until = self.suspects_until;
+            // On its way to another worker it could miss the notice.
+            connection.stays_until = connection.stays_until.max(self.suspects_until);
             if self.load.unsubscribe(topics, (self.worker, key), ticket) {
                 self.leavers.push_back((now + MAX_LEAVING_TIME, ticket));
             }
@@ -43,10 +50,15 @@ impl<S: Stream> Clients<S> {
         }
         let mut subscriptions = lock(&self.load.subscriptions);
         let added = subscriptions.add(topics, self.worker, key);
-        if self.connections[key].session.subscriptions().next().is_none() {
-            self.connections[key].subscribed_at = now;
-            self.connections[key].first_message = subscriptions.numbered;
-            self.connections[key].has_heard = false;
+        if connection.session.subscriptions().next().is_none() {
+            connection.subscribed_at = now;
+            connection.first_message = subscriptions.numbered;
+            connection.has_heard = false;
+            connection.hearing_since.take_if(|_| connection.suspect_until <= now);
+        } else if connection.first_message < subscriptions.sealed_below() {
+            // A sealed message may be owed to it for an old subscription, or precede a hole in the new one.
+            connection.first_message = subscriptions.sealed_below();
+            connection.has_heard = true;
         }
         drop(subscriptions);
         self.respond(ticket, added.map_or_else(Response::Refused, |()| Response::Done));
@@ -76,6 +88,21 @@ impl<S: Stream> Clients<S> {
             Vec::from_iter(subscribers.filter(|(_, it)| it.subscribed_at <= at).map(|(key, _)| key))
         {
             coverage::reached("connections: a subscriber is closed after a gap");
+            self.close_subscriber(key);
+        }
+    }
+
+    /// Closes those that were subscribers at this time, have heard messages, and have lately unsubscribed.
+    pub(super) fn close_recent_leavers(&mut self, at: Instant, now: Instant) {
+        if self.suspects_until <= now {
+            return;
+        }
+        let suspects = self.connections.iter().filter(|(_, it)| {
+            // mutant: gap_closes_leavers
+            now < it.suspect_until && it.hearing_since.is_some_and(|since| since <= at)
+        });
+        for key in Vec::from_iter(suspects.map(|(key, _)| key)) {
+            coverage::reached("connections: a gap closes a connection that has unsubscribed");
             self.close_subscriber(key);
         }
     }
@@ -124,6 +151,7 @@ impl<S: Stream> Clients<S> {
             return;
         };
         connection.has_heard = true;
+        connection.hearing_since.get_or_insert(connection.subscribed_at);
         let unsent = connection.session.output().len().max(connection.session.stream_backlog());
         if !connection.session.deliver(&delivery.subscription, &delivery.channel, message) {
             return;

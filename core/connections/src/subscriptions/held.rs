@@ -21,22 +21,23 @@ use crate::{
 };
 
 /// Subscribers are closed if the messages that wait for an earlier commit take this fraction of the clients' memory.
+/// One that is held only in case somebody subscribes closes nobody, but is kept only while all of them fit in that.
 const HELD_DIVISOR: usize = 4;
-/// The texts that are held only in case somebody subscribes may take this fraction of it besides.
-const UNHEARD_DIVISOR: usize = 16;
 /// A gap at this time closes every subscriber.
 const ALWAYS: Instant = Instant(u64::MAX);
 
 #[derive(Default)]
 pub(super) struct Held {
     pub order: CommitOrder<Item>,
-    /// About the memory that the messages take, apart from the texts that have counted nobody.
+    /// About the memory that the messages take, apart from the whole ones that have counted nobody.
     bytes: usize,
     unheard_bytes: usize,
     /// For each channel or pattern, how many of the messages have counted its subscribers.
     owed: BTreeMap<Topic, usize>,
-    /// The messages with lower numbers came before a gap, so a later commit's may be missing. No newcomer gets them.
+    /// The messages with lower numbers came before a gap, so a later one may be missing. No newcomer gets them.
     sealed_below: u64,
+    /// Whether a message has come out of order since those who have left were last closed.
+    has_late_message: bool,
 }
 
 pub(super) enum Item {
@@ -60,7 +61,8 @@ impl Message {
         let names: usize = self.counted.iter().map(|it| size_of::<Topic>() + it.name.len()).sum();
         let (own, text) = (size_of::<Item>() + self.channel.name.len(), self.text.as_deref());
         let text = text.map_or(0, <[u8]>::len);
-        if self.counted.is_empty() { (own, text) } else { (own + names + text, 0) }
+        let is_spare = self.counted.is_empty() && self.text.is_some();
+        if is_spare { (0, own + text) } else { (own + names + text, 0) }
     }
 }
 
@@ -73,6 +75,10 @@ impl Subscriptions {
     /// Makes sure that nobody who subscribes from now on is given a message that is held now.
     pub(super) fn seal(&mut self) {
         self.held.sealed_below = self.numbered;
+    }
+
+    pub fn sealed_below(&self) -> u64 {
+        self.held.sealed_below
     }
 }
 
@@ -103,12 +109,20 @@ impl ClientLoad {
         counted.retain(|it| subscriptions.count(it) > 0);
         let count = counted.iter().map(|it| subscriptions.count(it)).sum();
         let number = subscriptions.next_number();
-        let Held { order, bytes, unheard_bytes, owed, .. } = &mut subscriptions.held;
+        let Held { order, bytes, unheard_bytes, owed, has_late_message, .. } =
+            &mut subscriptions.held;
         if count == 0 && txn.is_none() && order.is_empty() {
             return 0;
         }
         let is_in_order = txn.is_none_or(|name| order.take_place(name));
-        let has_room = *unheard_bytes + text.len() <= self.max_buffered / UNHEARD_DIVISOR;
+        *has_late_message |= !is_in_order;
+        let size = size_of::<Item>() + channel.name.len() + text.len();
+        let has_room = *bytes + *unheard_bytes + size <= self.max_buffered / HELD_DIVISOR;
+        if count == 0 && txn.is_none() && !has_room {
+            // It follows only what has come already, so a newcomer that gets none of that sees no hole.
+            subscriptions.seal();
+            return 0;
+        }
         let text = (count > 0 || is_in_order && has_room).then(|| text.clone());
         counted.iter().for_each(|topic| *owed.entry(topic.clone()).or_default() += 1);
         let message = Message { channel: channel.clone(), text, number, counted };
@@ -123,6 +137,14 @@ impl ClientLoad {
             self.close_subscribers(ALWAYS);
         }
         count
+    }
+
+    /// Does what is due once a round's ops have been served.
+    pub(super) fn finish_round(&self, subscriptions: &mut Subscriptions) {
+        if std::mem::take(&mut subscriptions.held.has_late_message) {
+            self.close_leavers(ALWAYS);
+        }
+        self.release(subscriptions);
     }
 
     /// Passes to the workers all that waits for no earlier commit. To hold the publishers back instead of closing
@@ -179,5 +201,11 @@ impl ClientLoad {
     /// Ends the connections that were subscribers at this time.
     pub(super) fn close_subscribers(&self, at: Instant) {
         (0..self.connections.len() as u16).for_each(|worker| self.notify(worker, Notice::Gap(at)));
+    }
+
+    /// Ends those of them that have unsubscribed meanwhile, and may have heard messages with a hole.
+    pub(super) fn close_leavers(&self, at: Instant) {
+        let workers = 0..self.connections.len() as u16;
+        workers.for_each(|worker| self.notify(worker, Notice::GapForLeavers(at)));
     }
 }

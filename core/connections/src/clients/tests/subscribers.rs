@@ -215,21 +215,113 @@ fn a_subscription_is_one_unbroken_stretch_of_the_order_in_which_messages_are_rel
     assert_eq!([&leaver, &newcomer].map(|it| prices_in(&it.replies())), ["12", "123"]);
 }
 
+fn plain(channel: &str, text: &[u8]) -> PubSubOp {
+    PubSubOp::Publish(Topic { namespace: Namespace::Channel, name: channel.into() }, text.into())
+}
+
+/// The transaction commits at this time, and publishes so many pages of 50 kB.
+fn pages(at: u64, count: usize) -> Vec<PubSubOp> {
+    let [commit, _, end] = price(at);
+    let topic = Topic { namespace: Namespace::Channel, name: "pages".into() };
+    let page = Stage::Publish(topic, vec![b'x'; 50_000][..].into());
+    let page = PubSubOp::Txn(TxnName { sender: at, number: 1 }, page);
+    [vec![commit], vec![page; count], vec![end]].concat()
+}
+
 #[test]
 fn held_messages_that_nobody_hears_close_only_a_newcomer_to_their_channel() {
+    // A quarter of the memory holds four pages, as it would if they had subscribers.
+    for (count, is_closed) in [(4, false), (40, true)] {
+        let mut node = Node::new(1 << 20);
+        let load = node.clients.load.clone();
+        let [bystander, newcomer] = [(); 2].map(|()| node.connect());
+        bystander.peer.send("SUBSCRIBE price\r\n");
+        serve(&mut node);
+        load.serve(&[1, 2, 3].map(announcement));
+        load.serve(&price(2));
+        load.serve(&pages(3, count));
+        newcomer.peer.send("SUBSCRIBE pages\r\n");
+        serve(&mut node);
+        load.serve(&price(1));
+        serve(&mut node);
+        assert_eq!((newcomer.is_finished(), bystander.is_finished()), (is_closed, false));
+        assert_eq!(prices_in(&bystander.replies()), "12");
+        assert!(is_closed || newcomer.replies().matches("message\r\n").count() == count);
+    }
+}
+
+#[test]
+fn a_flood_of_plain_messages_that_nobody_hears_closes_no_bystander_and_leaves_no_hole() {
     let mut node = Node::new(1 << 20);
     let load = node.clients.load.clone();
-    let [bystander, newcomer] = [(); 2].map(|()| node.connect());
-    bystander.peer.send("SUBSCRIBE price\r\n");
+    let [bystander, regular, newcomer] = [(); 3].map(|()| node.connect());
+    [&bystander, &regular].iter().for_each(|it| it.peer.send("SUBSCRIBE quiet\r\n"));
     serve(&mut node);
     load.serve(&[1, 2].map(announcement));
     load.serve(&price(2));
-    let topic = Topic { namespace: Namespace::Channel, name: "replays".into() };
-    load.serve(&vec![PubSubOp::Publish(topic, vec![b'x'; 100_000][..].into()); 20]);
-    newcomer.peer.send("SUBSCRIBE replays\r\n");
+    load.serve(&vec![plain("offline", b"x"); 20_000]);
+    load.serve(&[plain("price", &[b'3'; 1000])]);
+    [&regular, &newcomer].iter().for_each(|it| it.peer.send("SUBSCRIBE price\r\n"));
     serve(&mut node);
-    load.serve(&price(1));
+    load.give_up_on(1);
+    load.serve(&[plain("price", b"4")]);
     serve(&mut node);
-    assert!(newcomer.is_finished() && !bystander.is_finished());
-    assert_eq!(prices_in(&bystander.replies()), "12");
+    assert!(!bystander.is_finished() && !newcomer.is_finished() && regular.is_finished());
+    assert_eq!([&newcomer, &regular].map(|it| prices_in(&it.replies())), ["4", ""]);
+}
+
+#[test]
+fn a_gap_that_shows_only_after_a_subscriber_has_left_still_closes_it() {
+    for (is_late_commit, seconds) in [(true, 5), (false, 5), (true, 60), (false, 60)] {
+        let mut node = Node::new(usize::MAX);
+        let load = node.clients.load.clone();
+        let clients = ["price", "price quiet", "quiet"].map(|channels| {
+            let client = node.connect();
+            client.peer.send(format!("SUBSCRIBE {channels}\r\n"));
+            client
+        });
+        serve(&mut node);
+        load.serve(&[announcement(2)]);
+        load.serve(&price(2));
+        clients[..2].iter().for_each(|it| it.peer.send("UNSUBSCRIBE price\r\n"));
+        clients[2].peer.send("UNSUBSCRIBE\r\n");
+        serve(&mut node);
+        if is_late_commit {
+            let mut ops = price(1);
+            let PubSubOp::Txn(_, Stage::Commit { is_late, .. }) = &mut ops[0] else { panic!() };
+            *is_late = true;
+            load.serve(&[announcement(1)]);
+            load.serve(&ops);
+        } else {
+            load.note_gap(Instant(0));
+        }
+        let now = Instant(0) + Duration::from_secs(seconds);
+        node.clients.take_notices(now);
+        node.turn(now);
+        let is_recent = seconds == 5;
+        let expected = [is_recent, is_recent || !is_late_commit, false];
+        assert_eq!(clients.map(|it| it.is_finished()), expected, "{is_late_commit} {seconds}");
+    }
+}
+
+/// This is an open bug: `journal/bugs/connections/leaver-escapes-gap.md`.
+#[test]
+#[should_panic(expected = "it has heard a hole, and stays open")]
+fn a_subscriber_that_has_heard_a_hole_is_closed_however_late_that_shows() {
+    let mut node = Node::new(usize::MAX);
+    let client = node.connect();
+    client.peer.send("SUBSCRIBE price\r\n");
+    serve(&mut node);
+    for at in [1, 3] {
+        node.clients.load.serve(&[announcement(at)]);
+        node.clients.load.serve(&price(at));
+    }
+    client.peer.send("UNSUBSCRIBE\r\n");
+    serve(&mut node);
+    assert_eq!(prices_in(&client.replies()), "13");
+    let now = Instant(0) + Duration::from_secs(60);
+    node.clients.load.note_gap(Instant(0));
+    node.clients.take_notices(now);
+    node.turn(now);
+    assert!(client.is_finished(), "it has heard a hole, and stays open");
 }
