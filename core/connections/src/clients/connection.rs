@@ -86,6 +86,8 @@ pub(super) struct Connection<S> {
     pub hearing_since: Option<Instant>,
     /// Until when a gap closes it for the sake of subscriptions that it has ended.
     pub suspect_until: Instant,
+    /// Whether it waits for the response to an unsubscription, and so may yet be given messages before that.
+    pub is_unsubscribing: bool,
     /// Its commands in the current period of [`balance`](super::balance).
     pub recent_commands: u64,
     /// Whether it is left unread so that it can move to another worker, and when that may next be tried.
@@ -127,6 +129,7 @@ impl<S: Stream> Connection<S> {
             has_heard: false,
             hearing_since: None,
             suspect_until: Instant(0),
+            is_unsubscribing: false,
             recent_commands: 0,
             is_leaving: false,
             stays_until: Instant(0),

@@ -39,7 +39,7 @@ impl<S: Stream> Clients<S> {
         let connection = &mut self.connections[key];
         if !is_adding {
             self.suspects_until = now + SUSPECT_TIME;
-            connection.suspect_until = self.suspects_until;
+            (connection.suspect_until, connection.is_unsubscribing) = (self.suspects_until, true);
             // On its way to another worker it could miss the notice.
             connection.stays_until = connection.stays_until.max(self.suspects_until);
             if self.load.unsubscribe(topics, (self.worker, key), ticket) {
@@ -92,14 +92,15 @@ impl<S: Stream> Clients<S> {
         }
     }
 
-    /// Closes those that were subscribers at this time, have heard messages, and have lately unsubscribed.
+    /// Closes those that were subscribers at this time, have heard messages or still may, and have lately unsubscribed.
     pub(super) fn close_recent_leavers(&mut self, at: Instant, now: Instant) {
         if self.suspects_until <= now {
             return;
         }
         let suspects = self.connections.iter().filter(|(_, it)| {
+            let since = it.hearing_since.or(it.is_unsubscribing.then_some(it.subscribed_at));
             // mutant: gap_closes_leavers
-            now < it.suspect_until && it.hearing_since.is_some_and(|since| since <= at)
+            now < it.suspect_until && since.is_some_and(|since| since <= at)
         });
         for key in Vec::from_iter(suspects.map(|(key, _)| key)) {
             coverage::reached("connections: a gap closes a connection that has unsubscribed");
@@ -121,6 +122,9 @@ impl<S: Stream> Clients<S> {
             let mut delivery = match owed {
                 Owed::Message(delivery) => delivery,
                 Owed::Confirmation(ticket) => {
+                    if let Some(key) = self.key_of(ticket) {
+                        self.connections[key].is_unsubscribing = false;
+                    }
                     self.respond(ticket, Response::Done);
                     continue;
                 }

@@ -139,6 +139,14 @@ fn price(at: u64) -> [PubSubOp; 3] {
         .map(|stage| PubSubOp::Txn(TxnName { sender: at, number: 1 }, stage))
 }
 
+/// The same, if it may have started before its announcement arrived.
+fn late_price(at: u64) -> [PubSubOp; 3] {
+    let mut ops = price(at);
+    let PubSubOp::Txn(_, Stage::Commit { is_late, .. }) = &mut ops[0] else { unreachable!() };
+    *is_late = true;
+    ops
+}
+
 fn prices_in(replies: &str) -> String {
     replies.split("message\r\n$5\r\nprice\r\n$1\r\n").skip(1).map(|it| &it[..1]).collect()
 }
@@ -287,11 +295,8 @@ fn a_gap_that_shows_only_after_a_subscriber_has_left_still_closes_it() {
         clients[2].peer.send("UNSUBSCRIBE\r\n");
         serve(&mut node);
         if is_late_commit {
-            let mut ops = price(1);
-            let PubSubOp::Txn(_, Stage::Commit { is_late, .. }) = &mut ops[0] else { panic!() };
-            *is_late = true;
             load.serve(&[announcement(1)]);
-            load.serve(&ops);
+            load.serve(&late_price(1));
         } else {
             load.note_gap(Instant(0));
         }
@@ -302,6 +307,24 @@ fn a_gap_that_shows_only_after_a_subscriber_has_left_still_closes_it() {
         let expected = [is_recent, is_recent || !is_late_commit, false];
         assert_eq!(clients.map(|it| it.is_finished()), expected, "{is_late_commit} {seconds}");
     }
+}
+
+#[test]
+fn a_late_commit_closes_a_leaver_whose_first_messages_are_still_held() {
+    let mut node = Node::new(usize::MAX);
+    let load = node.clients.load.clone();
+    let client = node.connect();
+    client.peer.send("SUBSCRIBE price\r\n");
+    serve(&mut node);
+    load.serve(&[9, 1, 3].map(announcement));
+    load.serve(&[price(1), price(3)].concat());
+    client.peer.send("UNSUBSCRIBE\r\n");
+    serve(&mut node);
+    load.serve(&[announcement(2)]);
+    load.serve(&late_price(2));
+    load.give_up_on(9);
+    serve(&mut node);
+    assert!(client.is_finished(), "{}", client.replies());
 }
 
 /// This is an open bug: `journal/bugs/connections/leaver-escapes-gap.md`.
