@@ -137,6 +137,8 @@ pub struct Clients<S> {
     leavers: VecDeque<(Instant, Ticket)>,
     /// No connection has a later `suspect_until`.
     suspects_until: Instant,
+    /// Until when a late transaction's message may be older than one that was missed.
+    distrusts_late_until: Instant,
     delivered_in_turn: usize,
     large_requests: LargeRequests,
     /// The last call that is known to have joined an earlier copy of itself.
@@ -185,6 +187,7 @@ impl<S: Stream> Clients<S> {
             deliveries: VecDeque::new(),
             leavers: VecDeque::new(),
             suspects_until: Instant(0),
+            distrusts_late_until: Instant(0),
             delivered_in_turn: 0,
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,

@@ -20,8 +20,8 @@ pub(crate) enum Notice {
     Unsubscribed(Ticket),
     /// The node has missed a message that was published no later than this.
     Gap(Instant),
-    /// The same, for those that have unsubscribed since they may have heard a later message.
-    GapForLeavers(Instant),
+    /// The node has missed a message, or has had one out of order, which concerns those that have unsubscribed too.
+    GapForLeavers,
 }
 
 /// One worker's notices. Deliveries are bounded by their bytes, and the others by the connections and the peers.

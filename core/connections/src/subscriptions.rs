@@ -21,6 +21,7 @@ use tallyport_redis::{
     limits::{MAX_LISTED_CHANNELS, MAX_VALUE_BYTES},
 };
 
+pub(crate) use self::held::ALWAYS;
 use self::held::Held;
 use crate::{ClientLoad, inbox::lock};
 
@@ -49,6 +50,8 @@ pub(crate) struct Delivery {
     pub channel: Blob,
     /// If it has been dropped, its receivers are closed.
     pub message: Option<Blob>,
+    /// Whether its transaction began while this node was not answering.
+    pub is_late: bool,
     /// It is only for connections that had subscribed when it took this number.
     pub number: u64,
     pub receivers: Arc<BTreeSet<usize>>,
@@ -212,6 +215,6 @@ impl Subscribers for ClientLoad {
         let mut subscriptions = lock(&self.subscriptions);
         subscriptions.seal();
         self.close_subscribers(at);
-        self.close_leavers(at);
+        self.close_leavers();
     }
 }

@@ -3,6 +3,7 @@
 | bug | |
 |---|---|
 | [async-read-not-invalidated](async-read-not-invalidated.md) | A key that was read with `ASYNC` was never invalidated, so a client's cache stayed stale, and a reply that was to be skipped was sent. |
+| [backlog-has-holes](backlog-has-holes.md) | A gap now also closes a subscriber that came after the missed message, if it is given one that may be as old. |
 | [backlog-outlasts-refusal](backlog-outlasts-refusal.md) | A backlog expired nine seconds after a pause, so abandoned writes that took longer to arrive were run as if they were new. |
 | [block-behind-moved](block-behind-moved.md) | A redirected connection was closed in the middle of a `MULTI` block, and the half that its client sent again ran by itself. |
 | [callers-stay-on-cut-off-node](callers-stay-on-cut-off-node.md) | The new rule for hanging up kept most shared connections on a closed cluster-mode port, and the bug is still open for libraries that the node does not know. |

@@ -8,11 +8,11 @@ A gap now also closes a connection that has heard a message, and has unsubscribe
 
 **The cause.** A node learns of a missed or late message only from that sender's later rounds, and until then it releases other senders' messages. A gap closed only connections that still had a subscription. A late message closed nobody if its channel had no subscriber left.
 
-**The fix.** A connection remembers since when it has been hearing messages, and when it last unsubscribed from anything. Every gap, and every round with a message that is out of order, closes the recent leavers that were listening by then. Such a connection stays with its worker, so that it cannot miss the notice.
+**The fix.** A connection remembers whether it has heard a message, and when it last unsubscribed from anything. Every gap, and every round with a message that is out of order, closes the recent leavers that have heard one, or still wait for their confirmation. Such a connection stays with its worker, so that it cannot miss the notice.
 
 **The cost.** After a fault, a connection that has gone back to a pool can be closed, even if its own channel had no hole. It first gets the replies to its writes, as any subscriber does. No format changed.
 
-**The test.** `a_gap_that_shows_only_after_a_subscriber_has_left_still_closes_it`, and the mutant `gap_closes_leavers`.
+**The tests.** `a_gap_that_shows_only_after_a_subscriber_has_left_still_closes_it`, `a_late_commit_closes_a_leaver_whose_first_messages_are_still_held`, and the mutant `gap_closes_leavers`.
 
 ## What is left
 

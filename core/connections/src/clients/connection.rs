@@ -79,11 +79,10 @@ pub(super) struct Connection<S> {
     /// The number of the first message to come since then. An earlier one that names its key is for a
     /// connection that has ended, and may be out of order or follow a gap.
     pub first_message: u64,
-    /// Whether it has been given any since, so that to pass over one would leave a hole.
+    /// Whether to pass over one could leave a hole, as it would once it has been given any since.
     pub has_heard: bool,
-    /// Since when it has been a subscriber that is given messages. This outlasts its subscriptions until
-    /// `suspect_until`.
-    pub hearing_since: Option<Instant>,
+    /// Whether it has been given a message. This outlasts its subscriptions until `suspect_until`.
+    pub is_listener: bool,
     /// Until when a gap closes it for the sake of subscriptions that it has ended.
     pub suspect_until: Instant,
     /// Whether it waits for the response to an unsubscription, and so may yet be given messages before that.
@@ -127,7 +126,7 @@ impl<S: Stream> Connection<S> {
             subscribed_at: Instant(0),
             first_message: 0,
             has_heard: false,
-            hearing_since: None,
+            is_listener: false,
             suspect_until: Instant(0),
             is_unsubscribing: false,
             recent_commands: 0,

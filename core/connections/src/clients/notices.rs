@@ -24,12 +24,12 @@ impl<S: Stream> Clients<S> {
             match notice {
                 Notice::Standing(key) if self.connections.contains(key) => self.schedule_flush(key),
                 Notice::Standing(_) => {}
-                Notice::Deliver(delivery) => self.deliveries.push_back(Owed::Message(delivery)),
+                Notice::Deliver(delivery) => self.queue_delivery(delivery, now),
                 Notice::Unsubscribed(ticket) => {
                     self.deliveries.push_back(Owed::Confirmation(ticket))
                 }
-                Notice::Gap(at) => self.close_subscribers(at),
-                Notice::GapForLeavers(at) => self.close_recent_leavers(at, now),
+                Notice::Gap(at) => self.close_subscribers(at, now),
+                Notice::GapForLeavers => self.close_recent_leavers(now),
                 Notice::Survey(ticket, call, found) => self.survey(ticket, call, found, now),
             }
         }

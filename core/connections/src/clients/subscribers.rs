@@ -6,7 +6,11 @@ use tallyport_model::{Instant, Threshold, coverage, pubsub::Topic, request::Tick
 use tallyport_redis::{Response, limits::BUFFER_BYTES};
 
 use super::Clients;
-use crate::{Stream, inbox::lock, subscriptions::Delivery};
+use crate::{
+    Stream,
+    inbox::lock,
+    subscriptions::{ALWAYS, Delivery},
+};
 
 /// About how much is delivered in one turn.
 const BYTES_PER_TURN: Threshold = Threshold::new(1 << 20, 200);
@@ -18,6 +22,7 @@ const MAX_LEAVING_TIME: Duration = Duration::from_millis(2500);
 const MESSAGES_HELD: &str =
     "UNAVAILABLE some of this subscriber's messages are held up, so it is closed";
 /// A node learns of a gap only later, so one that shows within this time closes a connection that has unsubscribed.
+/// A backlog from before a gap is looked for as long.
 const SUSPECT_TIME: Duration = Duration::from_secs(30);
 
 /// What a worker has yet to give its subscribers, in order.
@@ -54,7 +59,7 @@ impl<S: Stream> Clients<S> {
             connection.subscribed_at = now;
             connection.first_message = subscriptions.numbered;
             connection.has_heard = false;
-            connection.hearing_since.take_if(|_| connection.suspect_until <= now);
+            connection.is_listener &= now < connection.suspect_until;
         } else if connection.first_message < subscriptions.sealed_below() {
             // A sealed message may be owed to it for an old subscription, or precede a hole in the new one.
             connection.first_message = subscriptions.sealed_below();
@@ -80,27 +85,45 @@ impl<S: Stream> Clients<S> {
         }
     }
 
-    /// Closes those that were subscribers at this time.
-    pub(super) fn close_subscribers(&mut self, at: Instant) {
+    /// Closes those that were subscribers at this time. A later one is closed too if it is given any message that came
+    /// before the gap showed, since that may have been on its way for as long.
+    pub(super) fn close_subscribers(&mut self, at: Instant, now: Instant) {
+        if at != ALWAYS {
+            self.distrusts_late_until = now + SUSPECT_TIME;
+        }
+        let sealed_below = lock(&self.load.subscriptions).sealed_below();
         let subscribers =
             self.connections.iter().filter(|(_, it)| it.session.subscriptions().next().is_some());
-        for key in
-            Vec::from_iter(subscribers.filter(|(_, it)| it.subscribed_at <= at).map(|(key, _)| key))
-        {
-            coverage::reached("connections: a subscriber is closed after a gap");
-            self.close_subscriber(key);
+        for key in Vec::from_iter(subscribers.map(|(key, _)| key)) {
+            let connection = &mut self.connections[key];
+            if connection.subscribed_at <= at || connection.is_listener {
+                coverage::reached("connections: a subscriber is closed after a gap");
+                self.close_subscriber(key);
+            } else if connection.first_message < sealed_below {
+                (connection.first_message, connection.has_heard) = (sealed_below, true);
+            }
         }
     }
 
-    /// Closes those that were subscribers at this time, have heard messages or still may, and have lately unsubscribed.
-    pub(super) fn close_recent_leavers(&mut self, at: Instant, now: Instant) {
+    /// After a gap, one sender's backlog may have holes where another's messages were, so it closes its receivers.
+    pub(super) fn queue_delivery(&mut self, mut delivery: Delivery, now: Instant) {
+        // mutant: backlog_after_gap_closes
+        if delivery.is_late && now < self.distrusts_late_until {
+            let bytes = delivery.bytes();
+            delivery.message = None;
+            self.load.undelivered.fetch_sub(bytes - delivery.bytes(), Relaxed);
+        }
+        self.deliveries.push_back(Owed::Message(delivery));
+    }
+
+    /// Closes those that have lately unsubscribed, and have heard messages or still may.
+    pub(super) fn close_recent_leavers(&mut self, now: Instant) {
         if self.suspects_until <= now {
             return;
         }
         let suspects = self.connections.iter().filter(|(_, it)| {
-            let since = it.hearing_since.or(it.is_unsubscribing.then_some(it.subscribed_at));
             // mutant: gap_closes_leavers
-            now < it.suspect_until && since.is_some_and(|since| since <= at)
+            now < it.suspect_until && (it.is_listener || it.is_unsubscribing)
         });
         for key in Vec::from_iter(suspects.map(|(key, _)| key)) {
             coverage::reached("connections: a gap closes a connection that has unsubscribed");
@@ -155,7 +178,7 @@ impl<S: Stream> Clients<S> {
             return;
         };
         connection.has_heard = true;
-        connection.hearing_since.get_or_insert(connection.subscribed_at);
+        connection.is_listener = true;
         let unsent = connection.session.output().len().max(connection.session.stream_backlog());
         if !connection.session.deliver(&delivery.subscription, &delivery.channel, message) {
             return;

@@ -147,6 +147,11 @@ impl<T> CommitOrder<T> {
         }
     }
 
+    /// Whether a transaction that has committed may have started before its announcement arrived.
+    pub fn is_late(&self, name: TxnName) -> bool {
+        self.names.get(&name).and_then(|serial| self.txns.get(serial)).is_none_or(|it| it.is_late)
+    }
+
     /// Whether nothing waits.
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()

@@ -23,8 +23,8 @@ use crate::{
 /// Subscribers are closed if the messages that wait for an earlier commit take this fraction of the clients' memory.
 /// One that is held only in case somebody subscribes closes nobody, but is kept only while all of them fit in that.
 const HELD_DIVISOR: usize = 4;
-/// A gap at this time closes every subscriber.
-const ALWAYS: Instant = Instant(u64::MAX);
+/// A gap at this time closes every subscriber, although the node has missed nothing.
+pub(crate) const ALWAYS: Instant = Instant(u64::MAX);
 
 #[derive(Default)]
 pub(super) struct Held {
@@ -51,6 +51,7 @@ pub(super) struct Message {
     /// It is dropped if nobody has been counted, and it is out of order or there is no room.
     text: Option<Blob>,
     number: u64,
+    is_late: bool,
     /// The channel and the patterns that had subscribers when it came.
     counted: Vec<Topic>,
 }
@@ -125,7 +126,8 @@ impl ClientLoad {
         }
         let text = (count > 0 || is_in_order && has_room).then(|| text.clone());
         counted.iter().for_each(|topic| *owed.entry(topic.clone()).or_default() += 1);
-        let message = Message { channel: channel.clone(), text, number, counted };
+        let is_late = txn.is_some_and(|name| order.is_late(name));
+        let message = Message { channel: channel.clone(), text, number, is_late, counted };
         (*bytes, *unheard_bytes) = (*bytes + message.bytes().0, *unheard_bytes + message.bytes().1);
         match txn {
             Some(name) => order.push_for(name, Item::Message(message)),
@@ -142,7 +144,7 @@ impl ClientLoad {
     /// Does what is due once a round's ops have been served.
     pub(super) fn finish_round(&self, subscriptions: &mut Subscriptions) {
         if std::mem::take(&mut subscriptions.held.has_late_message) {
-            self.close_leavers(ALWAYS);
+            self.close_leavers();
         }
         self.release(subscriptions);
     }
@@ -188,6 +190,7 @@ impl ClientLoad {
                     subscription: subscription.clone(),
                     channel: message.channel.name.clone(),
                     message: message.text.clone(),
+                    is_late: message.is_late,
                     number,
                     receivers: receivers.clone(),
                     next_key: 0,
@@ -203,9 +206,9 @@ impl ClientLoad {
         (0..self.connections.len() as u16).for_each(|worker| self.notify(worker, Notice::Gap(at)));
     }
 
-    /// Ends those of them that have unsubscribed meanwhile, and may have heard messages with a hole.
-    pub(super) fn close_leavers(&self, at: Instant) {
+    /// Ends those that have lately unsubscribed, and may have heard messages with a hole.
+    pub(super) fn close_leavers(&self) {
         let workers = 0..self.connections.len() as u16;
-        workers.for_each(|worker| self.notify(worker, Notice::GapForLeavers(at)));
+        workers.for_each(|worker| self.notify(worker, Notice::GapForLeavers));
     }
 }

@@ -327,6 +327,42 @@ fn a_late_commit_closes_a_leaver_whose_first_messages_are_still_held() {
     assert!(client.is_finished(), "{}", client.replies());
 }
 
+#[test]
+fn a_subscriber_that_came_after_a_missed_message_is_closed_if_it_gets_an_older_backlog() {
+    // The client subscribes at `s`. The node serves a plain message at `b` and a late commit at `l`, delivers
+    // at `t`, and finds an old gap at `g`.
+    for (steps, is_closed) in
+        [("sbtg", true), ("sbg", true), ("gsl", true), ("sgb", false), ("sl", false)]
+    {
+        let (mut node, now) = (Node::new(usize::MAX), Instant(0) + Duration::from_secs(2));
+        let (load, client) = (node.clients.load.clone(), node.connect());
+        for step in steps.chars() {
+            match step {
+                's' => {
+                    node.clients.take_notices(now);
+                    client.peer.send("SUBSCRIBE price\r\n");
+                    node.collect_events();
+                    let (ticket, call) = node.next_call(now).unwrap();
+                    let Call::Subscriptions { topics, .. } = call else { panic!("{call:?}") };
+                    node.clients.change_subscriptions(ticket, &topics, true, now);
+                }
+                'b' => _ = load.serve(&[plain("price", b"1")]),
+                'l' => _ = load.serve(&[&[announcement(1)][..], &late_price(1)].concat()),
+                'g' => load.note_gap(Instant(0)),
+                _ => {
+                    node.clients.take_notices(now);
+                    node.clients.deliver_messages();
+                }
+            }
+        }
+        node.clients.take_notices(now);
+        node.clients.deliver_messages();
+        node.turn(now);
+        assert_eq!(client.is_finished(), is_closed, "{steps}");
+        assert_eq!(load.undelivered.load(std::sync::atomic::Ordering::Relaxed), 0);
+    }
+}
+
 /// This is an open bug: `journal/bugs/connections/leaver-escapes-gap.md`.
 #[test]
 #[should_panic(expected = "it has heard a hole, and stays open")]
