@@ -1,6 +1,9 @@
 """With no fault, 24 callers send blocks that count a page view and publish 200 kB to a channel that nobody listens to yet.
 A client subscribes to it, and is closed at once, although it has missed nothing that was published after it subscribed, and reads all
-that it is sent. The control publishes 50 bytes."""
+that it is sent. The control publishes 50 bytes.
+
+Promise: a subscriber is closed only if it may have missed a message (commands.md, N12).
+Cause: `publish` (subscriptions/held.rs) has little room for texts that count nobody, and whoever is to get a dropped one is closed."""
 
 import time
 

@@ -1,6 +1,8 @@
 """One node pauses for 2 s while its clients send publishing scripts, so the others hold messages. Meanwhile plain PUBLISHes go to
 channels that NOBODY listens to (per-player channels of players who are offline). A subscriber of a quiet channel is closed.
-The control leaves out those PUBLISHes."""
+The control leaves out those PUBLISHes. It takes about 250,000 names of 200 bytes on 256 MiB nodes.
+Promise: commands.md lists when a subscriber is closed, and this one missed nothing (N12).
+Cause: `publish` (subscriptions/held.rs) queues plain messages that count nobody, and their names count toward the bound in `release`."""
 
 import signal
 import time
@@ -8,6 +10,7 @@ import time
 from rig import CONTROL, Cluster, failed, judge, require
 
 SCRIPT = "redis.call('INCR', KEYS[1]) redis.call('PUBLISH', 'other', 'x')"
+PAD = 200
 
 
 def check():
@@ -25,7 +28,7 @@ def check():
             end, count = time.monotonic() + 2, 0
             shop("EVAL", SCRIPT, 1, key)
             while time.monotonic() < end:
-                count += 0 if CONTROL else shop.pipeline([("PUBLISH", f"{n:020}", 1) for n in range(2000)]).count(0)
+                count += 0 if CONTROL else shop.pipeline([("PUBLISH", f"{n:0{PAD}}", 1) for n in range(2000)]).count(0)
             cluster.processes[2].send_signal(signal.SIGCONT)
             time.sleep(1.5)
             closed += failed(listener("PING"))
