@@ -61,8 +61,8 @@ pub struct Manifest {
     /// So is this.
     #[serde(skip)]
     pub layout: Layout,
-    /// Whether the run that made the latest checkpoint meant to make another. It is stored as a
-    /// [mark](Series::set_mark) on the bases.
+    /// Whether the run that made the latest checkpoint may have meant to make another. That it did not is
+    /// stored as a [mark](Series::set_mark) on the bases.
     #[serde(skip)]
     pub is_growing: bool,
 }
@@ -156,15 +156,15 @@ impl Series {
         file_name(series, number, writer)
     }
 
-    /// Ends it with a writer of no files, or with none such. Every release reads it as the same files either way.
-    pub fn set_mark(&mut self, is_marked: bool) {
+    /// Ends it with this writer of no files, or with none such. Every release reads it as the same files either way.
+    pub fn set_mark(&mut self, mark: Option<u32>) {
         self.writers.retain(|&(_, count)| count > 0);
-        self.writers.extend(is_marked.then_some((0, 0)));
+        self.writers.extend(mark.map(|writer| (writer, 0)));
     }
 
-    /// Whether it has that mark.
-    pub fn is_marked(&self) -> bool {
-        self.writers.last().is_some_and(|&(_, count)| count == 0)
+    /// That mark, if it has one.
+    pub fn mark(&self) -> Option<u32> {
+        self.writers.last().filter(|(_, count)| *count == 0).map(|&(writer, _)| writer)
     }
 
     /// The name of one of the files.

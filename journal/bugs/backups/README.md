@@ -26,8 +26,10 @@
 | [forged-backup-ends-nodes](forged-backup-ends-nodes.md) | A forged segment, or a panic in the S3 library, ended the nodes that used a bucket, and jobs now run in child processes. |
 | [forged-restore](forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [growth-loses-snapshot](growth-loses-snapshot.md) | A leader whose own replica was moved for balance left at once, without the wait for snapshots that a transfer for balance makes. |
+| [key-sent-to-node-with-other-bucket](key-sent-to-node-with-other-bucket.md) | Any backup's manifest let a node pass a restore's probe, which now asks for a file whose name is random. |
 | [killed-follower-disowns-default](killed-follower-disowns-default.md) | A follower that died among its edits of users no longer took `default` for the backup's, so it now notes both the old rules and the new. |
 | [large-job-bursts-any-node](large-job-bursts-any-node.md) | A node decoded a job without a bound, and now reads only its URL and runs it under a hard limit. |
+| [large-writes-beside-backup](large-writes-beside-backup.md) | **Open.** A node that serves large records to a backup passes `--memory` by a tenth. |
 | [late-lease](late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [lease-never-lapses](lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
 | [lost-hosts](lost-hosts.md) | A continuous backup or a feed stopped for good when the few nodes that it knew were gone, and the backup then answered SIGTERM with status 0. |
@@ -37,6 +39,8 @@
 | [partial-backup-late-commit](partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
 | [parts-of-growing-backup](parts-of-growing-backup.md) | The parts of an export each took their own moment of a growing backup, and are now refused without `--until`. |
+| [parts-of-older-growing-backup](parts-of-older-growing-backup.md) | The parts of a backup that the last release was writing were exported, and a backup now counts as growing unless it is marked as stopped. |
+| [paused-job-stops-checkpoints](paused-job-stops-checkpoints.md) | A node waited for ever for a job's process that was paused, and now gives every silence a deadline. |
 | [piped-key](piped-key.md) | A key file was read twice when a backup resumed, and is now read once. |
 | [promote-abandons-user-edits](promote-abandons-user-edits.md) | `promote` watched only the shards for progress, and it now watches the users too. |
 | [promote-waits-for-rivals](promote-waits-for-rivals.md) | `promote` waited for two counts from one follower, which followers that take turns never give. |
@@ -95,3 +99,4 @@
 | [backup-covers-no-period](backup-covers-no-period.md) | `restore --until` named a backwards period for a backup with one checkpoint, and it now says that there is none. |
 | [key-file-encodings](key-file-encodings.md) | A key file in Latin-1 changed with its line ending, and one in unmarked UTF-16 was the wrong key without a cause. |
 | [upgrade-spoils-way-back](upgrade-spoils-way-back.md) | A backup of an earlier format is no longer continued. |
+| [upgraded-standby-keeps-older-string](upgraded-standby-keeps-older-string.md) | A standby that the last release had fed across a split was promoted as whole, and is now refused until its backup shows that nothing split. |

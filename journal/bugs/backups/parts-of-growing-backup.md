@@ -15,4 +15,4 @@ A run that was killed leaves the mark, which counts for a day. If the backup the
 
 **The test.** `the_parts_of_a_growing_backup_need_a_moment`.
 
-**What is left.** A backup that an earlier release is writing has no mark. Nor is it noticed if an operator resumes a backup and stops it again between two parts.
+**What is left.** The mark [now says that a backup has stopped](parts-of-older-growing-backup.md), since an earlier release writes none. It is not noticed if an operator resumes a backup and stops it again between two parts.

@@ -24,7 +24,7 @@ A backup that `46479ff47` wrote under the script, with two bases, had 5 of 1,669
 
 **The cost.** A job names about 40 more bytes for each piece of a shard that has split, and a piece that is opened early is read twice. A standby that is over 64 segments behind, or a base that is over 600, reads the segments' lists twice if any shard has split. Restoring an earlier backup replays all of the changes of the shards that split. Bases that are begun again leave their old files in the bucket.
 
-A standby that `46479ff47` has fed across a split keeps any wrong value until that key is next written, so it must be built again.
+A standby that `46479ff47` has fed across a split keeps any wrong value until that key is next written, so it [is refused](upgraded-standby-keeps-older-string.md), and must be built again.
 
 **The tests.** Those in `core/backup/src/tests/splits.rs` restore made-up backups at random moments, with both kinds of base. The mutants are `position_orders_changes`, `run_ends_after_children`, `split_shard_needs_ordered_base` and `no_base_on_unordered_base`. They replace `parent_changes_first`, since no answer now depends on that order.
 

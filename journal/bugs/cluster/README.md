@@ -10,6 +10,7 @@
 | [expired-leader-is-not-relayed](expired-leader-is-not-relayed.md) | A node whose certificate had expired went on leading over its open connections, and a peer that restarted could not reach it by any path. |
 | [decommission-counts-dead](decommission-counts-dead.md) | `tallyport decommission` neither refused nor ended if only a dead node could have taken the replicas, and it now refuses. |
 | [half-mended-link](half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
+| [host-list-before-init](host-list-before-init.md) | A client of several hosts accepts only members, so `status` and `init` now find the first node that answers. |
 | [hung-reads-block-stop](hung-reads-block-stop.md) | Closing a disk waited for its threads without limit, and a node that is told to stop now exits once the device has answered no read for 10 seconds. |
 | [hung-reads-keep-leader](hung-reads-keep-leader.md) | Only writes counted as a stalled disk, and now a load that gets no answer does too. |
 | [hung-syncs-block-stop](hung-syncs-block-stop.md) | This bug is open: a node whose disk answers reads but no syncs stays for as long as they hang. |

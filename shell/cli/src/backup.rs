@@ -6,6 +6,7 @@
 //! | [`create`] | copying the shards' pages, and then their changes |
 //! | [`restore`](mod@restore), [`replay`] | filling a cluster, and reading a backup as of one moment |
 //! | [`follow`], [`promote`](mod@promote), [`standby`] | keeping a standby up to date, opening it, and what both ask of it |
+//! | [`inherited`] | whether a standby that an earlier release has fed can be trusted |
 //! | [`settings`], [`authority`] | the users and periods that a backup holds, and who may give them to a cluster |
 //! | [`moment`] | choosing that moment, from a time or a cursor |
 //! | [`manifest`], [`legacy`] | the manifest's file, and the files of older formats |
@@ -24,6 +25,7 @@ mod encryption;
 mod errands;
 mod export;
 mod follow;
+mod inherited;
 mod jobs;
 mod leaders;
 mod legacy;

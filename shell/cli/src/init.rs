@@ -33,7 +33,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut admin = Admin::with_retries(args.host.first().client()?);
+    let mut admin = Admin::with_retries(args.host.client_of_one()?);
     let mut progress = Progress::new();
     let began = Instant::now();
     let formed = loop {

@@ -10,8 +10,8 @@ use clap::{
 use tallyport_client::{Client, CredentialOptions, Members};
 use tallyport_model::Slot;
 
-use crate::certs::renewal;
 pub use crate::values::address;
+use crate::{admin::Admin, certs::renewal};
 
 #[derive(clap::Args)]
 pub struct Host {
@@ -28,10 +28,19 @@ impl Host {
         Ok(Client::new(&self.host).with_credentials(self.credentials.load()?))
     }
 
-    /// For a command that must stay with one node, whichever that is.
-    pub fn first(mut self) -> Host {
-        self.host.truncate(1);
-        self
+    /// A client that stays with the first node that answers, or else with the first of all. Unlike a client of
+    /// several nodes, it accepts one that is in no cluster.
+    pub fn client_of_one(&self) -> Result<Client> {
+        let credentials = self.credentials.load()?;
+        let client_of = |host: &String| Client::new([host]).with_credentials(credentials.clone());
+        let answers = |host: &&String| {
+            !self.has_several() || Admin::without_retries(client_of(host)).status().is_ok()
+        };
+        Ok(client_of(self.host.iter().find(answers).unwrap_or(&self.host[0])))
+    }
+
+    pub fn has_several(&self) -> bool {
+        self.host.len() > 1
     }
 
     /// The address, for a command that acts on the very node that it names.

@@ -26,7 +26,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let status = Admin::without_retries(args.host.client()?).status()?;
+    let ask = |client| Admin::without_retries(client).status();
+    let status = match ask(args.host.client()?) {
+        // No member has answered, but a node that is in no cluster may.
+        Err(error) if args.host.has_several() => {
+            ask(args.host.client_of_one()?).map_err(|_| error)?
+        }
+        result => result?,
+    };
     let out = &mut io::stdout().lock();
     let written = match args.json {
         true => writeln!(out, "{}", serde_json::to_string_pretty(&status)?),

@@ -19,7 +19,7 @@ use tallyport_model::{
 };
 
 use super::{
-    errands::Errands,
+    errands::{Errands, Witness},
     leaders::Leaders,
     pace::Pace,
     patience::{Patience, Stopped, TIMEOUT},
@@ -75,8 +75,8 @@ impl Cluster {
     }
 
     /// From now on, the nodes do the jobs on this store, if they may. The command does at most `jobs` at once.
-    pub fn with_errands(self, store: &Store, will_write: bool, jobs: u8) -> Result<Cluster> {
-        Ok(Cluster { errands: Errands::offer(&self, store, will_write, jobs.into())?, ..self })
+    pub fn with_errands(self, store: &Store, witness: Witness, jobs: u8) -> Result<Cluster> {
+        Ok(Cluster { errands: Errands::offer(&self, store, witness, jobs.into())?, ..self })
     }
 
     /// Whether the nodes do the jobs.

@@ -34,6 +34,7 @@ use super::{
     cluster::Cluster,
     crew::{Crew, random},
     encryption::KeyFile,
+    errands::Witness,
     format_time,
     jobs::{Semaphore, Stage},
     manifest::{self, MANIFEST, PARTIAL},
@@ -161,7 +162,7 @@ impl Backup {
             "{store} is not empty, and holds a backup of another cluster; give --to a new one"
         );
         let cluster = Cluster::new(members, &overview.status, patience).near_leaders(&overview);
-        let cluster = cluster.with_errands(&store, true, args.cluster.own_backup_jobs())?;
+        let cluster = cluster.with_errands(&store, Witness::New, args.cluster.own_backup_jobs())?;
         let jobs = match cluster.has_errands() {
             true => args.cluster.jobs(),
             false => args.cluster.own_backup_jobs(),

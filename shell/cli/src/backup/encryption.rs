@@ -365,10 +365,13 @@ mod tests {
         let store = Store::open(path.clone()).unwrap();
         let store = key_file(directory.path(), SECRET).unlock_or_create(store).unwrap();
         store.write_parts("pack", &[b"gold".into(), b"gems".into()]).unwrap();
+        store.write("page", b"swords").unwrap();
 
-        let [wrapped, pack] = [KEY, "pack"].map(|name| fs::read(path.join(name)).unwrap());
+        let [wrapped, pack, page] =
+            [KEY, "pack", "page"].map(|name| fs::read(path.join(name)).unwrap());
         let text = age::decrypt(&scrypt::Identity::new(SECRET.into()), &wrapped).unwrap();
         let identity: x25519::Identity = str::from_utf8(&text).unwrap().trim().parse().unwrap();
+        assert_eq!(age::decrypt(&identity, &page).unwrap(), b"swords");
         let starts =
             (0..pack.len()).filter(|&at| pack[at..].starts_with(b"age-encryption.org/v1\n"));
         let edges = Vec::from_iter(starts.chain([pack.len()]));

@@ -26,7 +26,6 @@ use super::{
     crew::random,
     encryption::Key,
     jobs::{Semaphore, Stage},
-    manifest::MANIFEST,
     patience::Stopped,
     store::Store,
 };
@@ -50,6 +49,13 @@ pub struct Place {
     pub witness: Option<String>,
     /// The backup's own key, if it is encrypted. That is not the user's secret, and opens no other backup.
     pub key: Option<String>,
+}
+
+/// Which file is to be a [`Place::witness`]. No other backup may have one of its name.
+pub enum Witness {
+    /// The command writes one.
+    New,
+    Existing(String),
 }
 
 /// What a node is sent: where, for which cluster, and what to do. The node itself reads only the URL, which comes first.
@@ -102,7 +108,7 @@ impl Errands {
     pub fn offer(
         cluster: &Cluster,
         store: &Store,
-        will_write: bool,
+        witness: Witness,
         jobs: usize,
     ) -> Result<Option<Errands>> {
         let nodes = cluster.leaders();
@@ -119,11 +125,14 @@ impl Errands {
         if store.directory().is_some() || !nodes.iter().take(TRIES).any(accepts) {
             return Ok(None);
         }
-        let witness = site.place.witness.insert(MANIFEST.into());
-        if will_write {
-            *witness = format!("run-{:016x}.draft", random());
-            store.write(witness, witness.as_bytes())?;
-        }
+        site.place.witness = Some(match witness {
+            Witness::Existing(name) => name,
+            Witness::New => {
+                let name = format!("run-{:016x}.draft", random());
+                store.write(&name, name.as_bytes())?;
+                name
+            }
+        });
         // Each thread has a connection. A request that finds no descriptor is tried again.
         let limit = getrlimit(Resource::Nofile);
         _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -31,8 +31,8 @@ use super::{
 };
 use crate::history::{ignore_closed_output, part};
 
-/// A backup whose command was killed counts as growing for a day. If it grows after that, the parts that begin in
-/// the next day are refused.
+/// A backup whose command was killed, or was of an earlier release, counts as growing for a day. If it grows after
+/// that, the parts that begin in the next day are refused.
 const ABANDONED_AFTER_MILLIS: i64 = 24 * 3_600_000;
 
 #[derive(clap::Args)]
@@ -140,8 +140,8 @@ fn refuse_if_growing(reader: &Reader) -> Result<()> {
     // mutant: parts_share_a_moment
     ensure!(
         !reader.manifest.is_growing || age > ABANDONED_AFTER_MILLIS,
-        "it is still growing, or was not stopped cleanly, so give every part the same --until; \
-         its latest moment is now --until {}",
+        "it is still growing, was not stopped cleanly or is an earlier release's, so give every \
+         part the same --until; its latest moment is now --until {}",
         moment::cursor_after(reader, Position::end_of(latest.at)).to_text()
     );
     Ok(())

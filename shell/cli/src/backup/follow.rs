@@ -21,6 +21,7 @@ use super::{
     cluster::Cluster,
     crew::random,
     describe_lag, format_time,
+    inherited::{VOUCHED, ensure_followable},
     jobs::Stage,
     replay::Reader,
     standby::{Standby, reports},
@@ -55,6 +56,7 @@ pub fn follow(
     ensure!(latest.epoch != PROMOTION, Fenced::ByPromotion);
     // A command that names the wrong backup must not stop the right one.
     first_segment(&reader, latest.applied)?;
+    ensure_followable(&reports, &reader.manifest)?;
     let (began, followed) = (reader.checkpoints[0].at, provenance(cluster)?.backup_began);
     if began < followed {
         let hindmost = settle(&states).or(states.iter().map(|it| it.applied).min());
@@ -68,7 +70,7 @@ pub fn follow(
 
     // Two commands that start together differ in the lower half, and that of a newer backup wins.
     let step = 1 + u64::from(began > followed);
-    let epoch = ((latest.epoch >> 32) + step) << 32 | random() >> 32;
+    let epoch = VOUCHED | ((latest.epoch >> 32) + step) << 32 | random() >> 32;
     let standby = Standby { cluster, id, epoch };
     end_if_promoted((Follower { standby, slots, reader, copies_settings }).run())
 }

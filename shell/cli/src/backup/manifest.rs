@@ -60,10 +60,16 @@ fn decode_manifest_file<T: Serialize + DeserializeOwned>(
 pub fn encode(manifest: &Manifest) -> Vec<u8> {
     let Manifest { splits, settings, layout, .. } = manifest;
     let mut layout = layout.clone();
-    layout.bases.set_mark(manifest.is_growing);
+    layout.bases.set_mark((!manifest.is_growing).then(|| mark_of_end(manifest)));
     let (splits, settings, layout) = (splits.clone(), settings.clone(), Some(layout));
     ManifestFile { version: VERSION, checksum: 0, backup: manifest, splits, settings, layout }
         .encode()
+}
+
+/// Says that the latest checkpoint was meant to be the last. An earlier release writes no mark, and would
+/// keep one as it continued the backup, so the mark fits only that checkpoint.
+fn mark_of_end(manifest: &Manifest) -> u32 {
+    xxh3_64(&codec::encode(&manifest.checkpoints)) as u32
 }
 
 /// Reads a manifest of format 4 or later.
@@ -76,8 +82,8 @@ pub fn decode(text: &[u8]) -> Result<Manifest> {
     let ManifestFile { backup, splits, settings, layout, .. } =
         decode_manifest_file::<Manifest>(version, text)?;
     let mut layout = layout.unwrap_or_else(|| Layout::of_old(&backup.changes));
-    let is_growing = layout.bases.is_marked();
-    layout.bases.set_mark(false);
+    let is_growing = layout.bases.mark() != Some(mark_of_end(&backup));
+    layout.bases.set_mark(None);
     Ok(Manifest { splits, settings, layout, is_growing, ..backup })
 }
 
@@ -90,4 +96,30 @@ pub fn version_of(manifest: &[u8]) -> Result<u64> {
 /// The complaint about a manifest that has changed.
 pub fn damaged_manifest() -> String {
     format!("{MANIFEST} is damaged")
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_backup::format::Checkpoint;
+    use tallyport_model::Timestamp;
+
+    use super::*;
+
+    fn as_of(at: u64) -> Manifest {
+        let checkpoint = Checkpoint { at: Timestamp(at), time: 0, retention_cutoff: 0 };
+        Manifest { checkpoints: Some([checkpoint; 2]), ..Manifest::default() }
+    }
+
+    #[test]
+    fn a_backup_that_an_earlier_release_has_begun_or_continued_counts_as_growing() {
+        let stopped = encode(&as_of(1));
+        assert!(!decode(&stopped).unwrap().is_growing);
+        let marked = decode_manifest_file::<Manifest>(VERSION, &stopped).unwrap().layout;
+        for layout in [Some(Layout::default()), marked] {
+            let (backup, splits, settings) = (as_of(2), None, None);
+            let mut file =
+                ManifestFile { version: VERSION, checksum: 0, backup, splits, settings, layout };
+            assert!(decode(&file.encode()).unwrap().is_growing);
+        }
+    }
 }

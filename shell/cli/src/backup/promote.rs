@@ -20,6 +20,7 @@ use super::{
     authority::{provenance, void_earlier_edits},
     cluster::Cluster,
     format_time,
+    inherited::ensure_promotable,
     patience::Patience,
     settings::is_given,
     standby::{ORDER_INTERVAL, Standby, reports},
@@ -62,6 +63,7 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
             .context("nothing was promoted")?,
     };
 
+    reports(&cluster).and_then(|it| ensure_promotable(&it)).context("nothing was promoted")?;
     ensure_common_moment(latest).context("nothing was promoted")?;
 
     let standby = Standby { cluster: &cluster, id, epoch: PROMOTION };

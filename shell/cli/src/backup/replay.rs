@@ -116,6 +116,11 @@ impl Reader {
         Ok(self.manifest.settings.as_ref().map(read).transpose()?.map(|(settings, _)| settings))
     }
 
+    /// A file whose name is random, so that no other backup has it. Some that are too old to have a key have none.
+    pub fn own_file(&self) -> String {
+        self.manifest.settings.clone().unwrap_or_else(|| MANIFEST.into())
+    }
+
     pub fn shelf(&self) -> Shelf<'_> {
         let files = self.legacy.as_ref().map_or(&self.store as &dyn Files, |it| it);
         Shelf { files, id: self.manifest.id }

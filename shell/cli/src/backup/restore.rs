@@ -27,8 +27,10 @@ use super::{
     authority::{Authority, void_earlier_edits},
     cluster::Cluster,
     encryption::KeyFile,
+    errands::Witness,
     follow::{end_if_promoted, follow},
     format_time,
+    inherited::standby_id,
     jobs::Stage,
     moment::{self, Moment, Until},
     patience::Patience,
@@ -96,7 +98,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
         let cluster = Cluster::new(members, &overview.status, Patience::new(args.follow));
         let cluster = cluster.near_leaders(&overview).with_errands(
             &reader.store,
-            false,
+            Witness::Existing(reader.own_file()),
             args.cluster.jobs(),
         )?;
         return restore_into(&args, &cluster, &mut admin, reader);
@@ -234,10 +236,10 @@ fn awaits_follower(cluster: &Cluster) -> Result<bool> {
 
 /// Each state of a backup has its own ID, so that a cluster is never filled with parts of two.
 fn restore_id(reader: &Reader, moment: &Moment, follows: bool) -> u64 {
-    let id = reader.manifest.id;
     if follows {
-        return xxh3_64_with_seed(&codec::encode(&reader.mark()), id);
+        return standby_id(reader.mark());
     }
+    let id = reader.manifest.id;
     moment.last_change.map_or(id, |last| xxh3_64_with_seed(&codec::encode(&last), id))
 }
 

@@ -245,6 +245,38 @@ fn a_backups_key_goes_to_no_node_that_does_not_use_the_bucket() {
     assert!(!has_been_sent_key());
 }
 
+#[test]
+fn a_node_that_finds_another_backup_in_that_place_is_given_no_job_of_a_restore() {
+    let (bucket, other) = (Bucket::start(), Bucket::start());
+    let (source, target) = (Cluster::start(1), cluster_allowing("s3://backups", &[&other]));
+    Session::open(source.host(0)).expect("SET coins 5", "OK");
+    for bucket in [&bucket, &other] {
+        run(command(bucket, &source, &format!("backup --to {URL}")));
+    }
+    let said = run(command(&bucket, &target, &format!("restore --from {URL}")));
+    assert!(said.contains("check its AWS_ENDPOINT"), "{said}");
+    assert!(other.users_of("GET", is_data).is_empty());
+    Session::open(target.host(0)).expect("GET coins", "5");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_backup_waits_for_ever_for_a_jobs_process_that_is_paused() {
+    let bucket = Bucket::start();
+    let source = cluster_allowing("s3://backups", &[&bucket]);
+    let mut urls = (0..).map(|it| format!("{URL}-{it}"));
+    // Each backup leaves an idle process for the next, unless that is slow to begin.
+    eventually("the node to give a job up", || {
+        for job in source.children(0) {
+            _ = rustix::process::kill_process(job, rustix::process::Signal::STOP);
+        }
+        let backup = command(&bucket, &source, &format!("backup --to {}", urls.next().unwrap()));
+        assert_eq!(Process::start(backup, &source.path("backup.log")).exit_code(), Some(0));
+        let log = fs::read_to_string(source.path("backup.log")).unwrap();
+        log.contains("its process does not answer").then_some(())
+    });
+}
+
 /// Passes connections on to `host`.
 fn record(listener: TcpListener, host: String, sent: Arc<Mutex<Vec<u8>>>) {
     let serve = move |mut caller: TcpStream| -> io::Result<()> {

@@ -94,6 +94,16 @@ impl Cluster {
         threads.filter_map(|thread| time(thread.path())).sum()
     }
 
+    /// The processes that a node has started.
+    #[cfg(target_os = "linux")]
+    pub fn children(&self, node: usize) -> Vec<Pid> {
+        let pid = self.nodes[node].pid.expect("it is up").as_raw_nonzero();
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
+        let lists: String = lists.collect();
+        lists.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)).collect()
+    }
+
     /// Adds to the command line with which the node is next restarted.
     pub fn add_flags(&mut self, node: usize, flags: &str) {
         self.nodes[node].command += &format!(" {flags}");

@@ -6,7 +6,7 @@ use tallyport_model::disk::DiskRequest;
 use tallyport_storage::{Config, Disk};
 
 use crate::{
-    harness::{Cluster, eventually, fails, tallyport},
+    harness::{Cluster, Ports, Process, eventually, fails, tallyport},
     session::Session,
 };
 
@@ -22,6 +22,29 @@ fn a_second_init_is_refused_and_harms_nothing() {
     }
     session.expect("MGET a b c", "[1 2 3]");
     assert_eq!(cluster.await_calm()["shards"], before["shards"]);
+}
+
+#[test]
+fn status_and_init_use_the_first_host_that_answers_although_it_is_in_no_cluster() {
+    let (root, ports) = (tempfile::tempdir().unwrap(), Ports::reserve());
+    let [dead, host, peer] = [0, 1, 2].map(|it| format!("127.0.0.1:{}", ports.first + it));
+    let mut node = tallyport(&format!(
+        "node --listen {host} --peer-listen {peer} --join {peer} --threads 1 --memory 256MiB"
+    ));
+    node.arg("--dir").arg(root.path().join("node")).arg("--run-dir").arg(root.path().join("run"));
+    let _node = Process::start(node, &root.path().join("log"));
+    Session::open(&host);
+    let says = |words: &str| {
+        let output = tallyport(&format!("{words} --host {dead},{host}")).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    };
+    eventually("the node to answer", || {
+        tallyport(&format!("status --host {host}")).output().unwrap().status.success().then_some(())
+    });
+    assert!(says("status").contains("NO CLUSTER"));
+    says("init --nodes 1");
+    assert!(!says("status").contains("NO CLUSTER"));
 }
 
 #[test]

@@ -33,6 +33,9 @@ const MESSAGE_TIMEOUT: Duration = Duration::from_secs(30);
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(5);
 const LEAST_BYTES_PER_SECOND: usize = 256 << 10;
 const LONG_JOBS_PATIENCE: u32 = 6;
+/// A process that waits for nothing, and says nothing for this long, has been paused or is stuck. A long job
+/// has several times as much.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The node holds a message several times over, so one may take only this fraction of the job's memory.
 const MESSAGE_DIVISOR: usize = 4;
 /// So many characters of a complaint are passed on.
@@ -89,26 +92,25 @@ impl Child {
     }
 
     fn attend(&self, errand: &Errand) -> Result<Result<Vec<u8>, String>> {
-        let mut deadline = None;
+        const SILENT: (Duration, &str) = (SILENCE_TIMEOUT, "its process does not answer");
+        let times = if errand.is_long { LONG_JOBS_PATIENCE } else { 1 };
+        let mut wait = SILENT;
         loop {
+            let (time, complaint) = std::mem::replace(&mut wait, SILENT);
+            let at = Instant::now() + time * times;
             while !self.has_spoken() {
                 ensure!(errand.note_progress(0), GivenUp);
                 // mutant: job_gives_silent_bucket_up
-                ensure!(
-                    deadline.is_none_or(|at| Instant::now() < at),
-                    "its bucket does not answer"
-                );
+                ensure!(Instant::now() < at, complaint);
             }
             let message = wire::receive(&self.socket, errand.memory / MESSAGE_DIVISOR)?;
             let mut progress = 0;
-            deadline = None;
             match codec::decode(&message)? {
                 Said::Progress(bytes) => progress = bytes,
                 Said::AwaitsBucket(bytes) => {
                     let seconds = bytes.min(errand.memory) / LEAST_BYTES_PER_SECOND;
                     let time = BUCKET_TIMEOUT + Duration::from_secs(seconds as u64);
-                    let times = if errand.is_long { LONG_JOBS_PATIENCE } else { 1 };
-                    deadline = Some(Instant::now() + time * times);
+                    wait = (time, "its bucket does not answer");
                 }
                 Said::Asks(cluster, order) => {
                     let (shard, control) = decode_order(order)?;

@@ -1,0 +1,11 @@
+# A list of hosts misled `status` and `init` before the cluster was formed
+
+**Who found it.** An independent model's test of the deployment guide's list in `TALLYPORT_HOST`.
+
+**How it showed.** Before `init`, `status` said that it could not reach the nodes, where with one host it says `NO CLUSTER`. `init` failed if the first host was down, although its help promises the first that answers.
+
+**The cause.** A client of several hosts accepts only a member of a cluster. `init` avoided that by dropping all hosts but the first.
+
+**The fix.** `init` stays with the first host that answers. `status` asks that one if no member has answered.
+
+**The test.** `status_and_init_use_the_first_host_that_answers_although_it_is_in_no_cluster`.
