@@ -12,6 +12,7 @@ import os
 import signal
 import subprocess
 import time
+from contextlib import suppress
 
 from ranged_bucket import Bucket
 from rig import BINARY, CONTROL, PORT, Cluster, Skipped, eventually, judge, require
@@ -49,8 +50,9 @@ def check():
                     f"no checkpoint for 45 s; it last said {log.read_text()[-150:]!r}",
                 )
         finally:
-            if not CONTROL:
-                os.kill(jobs[0], signal.SIGKILL)
+            # The node may have killed it.
+            with suppress(ProcessLookupError):
+                os.kill(jobs[0], signal.SIGCONT)
 
 
 judge(check)
