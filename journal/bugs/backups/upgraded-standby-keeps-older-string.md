@@ -10,6 +10,8 @@
 
 **What else was considered.** Refusing every earlier standby is simpler, but leaves all who upgrade without one while it is filled. Mending one would need a comparison of every key, which costs as much as filling it.
 
-**The cost.** An upgraded standby cannot be promoted until the new `restore --follow` has read the backup's manifest once. The check errs towards refusal: it also refuses a standby of a cluster that split at any time, if that standby has moved on from its first backup. A standby that an earlier release had only partly filled must begin again.
+**What is left.** The first form of the fix refused `promote --now` too, so a standby whose backup was lost could never be opened. That command now promotes it with a warning, and it may then be torn, since nothing can check it. By reading, a plain restore that `46479ff47` began across a split can be finished by this release, and keep an older value.
 
-**The tests.** `an_earlier_releases_standby_goes_on_only_if_its_backup_shows_no_split`, with the mutant `inherited_standby_is_checked`. `a_standby_of_an_earlier_release_is_promoted_with_what_it_has_or_catches_up_first` now expects the refusal first, and then has a follower vouch for the standby.
+**The cost.** A plain `promote` refuses an upgraded standby until the new `restore --follow` has read the backup's manifest once. The check errs towards refusal: it also refuses a standby of a cluster that split at any time, if that standby has moved on from its first backup. A standby that an earlier release had only partly filled must begin again.
+
+**The tests.** `an_earlier_releases_standby_goes_on_only_if_its_backup_shows_no_split`, with the mutant `inherited_standby_is_checked`. `a_standby_of_an_earlier_release_is_promoted_with_what_it_has_or_catches_up_first` also expects the refusal, and the warning of `--now`.

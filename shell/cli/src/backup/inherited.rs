@@ -2,7 +2,7 @@
 //!
 //! Those releases applied changes as they were stored, and not in the order of their commits. That is
 //! right only if no shard of the first cluster split meanwhile. So such a standby is neither followed nor promoted
-//! until its backup has shown that none did.
+//! until its backup has shown that none did, unless the operator insists.
 //!
 //! No stored form has changed for this. A standby that this release fills has [an ID](standby_id) that those releases
 //! would not give it, and a follower that has made the check has [`VOUCHED`] in its epoch.
@@ -51,13 +51,18 @@ pub fn ensure_followable(reports: &[RestoreReport], manifest: &Manifest) -> Resu
     Ok(())
 }
 
-pub fn ensure_promotable(reports: &[RestoreReport]) -> Result<()> {
+/// A standby may be the last copy, so an operator who `insists` can always open it.
+pub fn ensure_promotable(reports: &[RestoreReport], insists: bool) -> Result<()> {
+    const DOUBT: &str = "an earlier release fed this standby, so it may have half of a transaction";
+    if is_vouched_for(reports) {
+        return Ok(());
+    }
     ensure!(
-        is_vouched_for(reports),
-        "an earlier release fed this standby, so it may have half of a transaction; run this \
-         release's `tallyport restore --follow` first, which checks that, or restore the backup \
-         into a new cluster"
+        insists,
+        "{DOUBT}; run this release's `tallyport restore --follow` first, which checks that, or \
+         restore the backup into a new cluster; if the backup is lost, give --now"
     );
+    eprintln!("warning: {DOUBT}, if a shard of the first cluster split meanwhile");
     Ok(())
 }
 
@@ -104,10 +109,10 @@ mod tests {
         ] {
             assert_eq!(ensure_followable(&inherited, &manifest).is_ok(), is_sound);
         }
-        assert!(ensure_promotable(&inherited).is_err());
+        assert!(ensure_promotable(&inherited, false).is_err());
         for sound in [standby(false, 0), standby(true, VOUCHED | 8 << 32)] {
             ensure_followable(&sound, &backup(1, 4, 30)).unwrap();
-            ensure_promotable(&sound).unwrap();
+            ensure_promotable(&sound, false).unwrap();
         }
     }
 }

@@ -39,7 +39,8 @@ pub struct PromoteArgs {
     /// done nothing for this long
     #[arg(long, value_name = "PERIOD", default_value = "3s", value_parser = values::duration)]
     wait: Duration,
-    /// Do not wait for `restore --follow`, even if it is catching up
+    /// Do not wait for `restore --follow`, even if it is catching up, or has yet to check a standby
+    /// that an earlier release fed
     #[arg(long, conflicts_with = "wait")]
     now: bool,
 }
@@ -63,7 +64,8 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
             .context("nothing was promoted")?,
     };
 
-    reports(&cluster).and_then(|it| ensure_promotable(&it)).context("nothing was promoted")?;
+    let found = reports(&cluster).context("nothing was promoted")?;
+    ensure_promotable(&found, args.now).context("nothing was promoted")?;
     ensure_common_moment(latest).context("nothing was promoted")?;
 
     let standby = Standby { cluster: &cluster, id, epoch: PROMOTION };

@@ -12,7 +12,7 @@ mod mixed_releases;
 mod newest;
 mod wrecks;
 
-use std::{collections::BTreeSet, fs};
+use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 use tallyport_model::{
@@ -121,27 +121,18 @@ fn a_standby_of_an_earlier_release_is_promoted_with_what_it_has_or_catches_up_fi
         let mut fixture = Fixture::unpack(release, "standby");
         assert_eq!(fixture.start_standby()["version"], json!(ClusterVersion::at(Version::OLDEST)));
         let log = fixture.path("follower.log");
-        let refusal = fails(fixture.as_admin("promote --now"));
+        let refusal = fails(fixture.as_admin("promote --wait 1s"));
         assert!(refusal.contains("an earlier release fed this standby"), "{refusal}");
-        let mut command = fixture.as_admin("restore --from backups/followed --follow");
-        command.current_dir(fixture.path(""));
-        // Without the segments, a follower can vouch for the standby, but can bring it nothing.
-        if !catches_up {
-            let files = fs::read_dir(fixture.path("backups/followed")).unwrap().flatten();
-            let segments =
-                files.filter(|it| it.file_name().to_string_lossy().starts_with("changes-"));
-            segments.for_each(|it| fs::remove_file(it.path()).unwrap());
-            command.arg("--data-only");
-        }
-        let mut follower = Process::start(command, &log);
-        if !catches_up {
-            let has_begun = || fs::read_to_string(&log).unwrap().contains("still trying");
-            eventually("the follower to begin", || has_begun().then_some(()));
-        }
+        let follower = catches_up.then(|| {
+            let mut command = fixture.as_admin("restore --from backups/followed --follow");
+            command.current_dir(fixture.path(""));
+            Process::start(command, &log)
+        });
         let wait = if catches_up { "--wait 60s" } else { "--now" };
         let output = fixture.as_admin(&format!("promote {wait}")).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        assert_eq!(follower.exit_code(), Some(0));
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("half of a"), !catches_up);
+        follower.into_iter().for_each(|mut it| assert_eq!(it.exit_code(), Some(0)));
         expect_replies(&mut fixture.admin(1), &fixture.answers["backups"][moment]);
     }
 }
