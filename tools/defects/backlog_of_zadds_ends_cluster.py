@@ -6,6 +6,7 @@ which has no bound: each ZADD finds the merge over its 4 MiB and leaves notes, a
 key. Sales on healthy shards then each remove one member, while another of their participants stalls for a moment and
 more ZADDs commit. One votes while the tail is under 64 MiB, and commits when it is over. The board's leader aborts with
 "an intent's writes stay possible: TooLarge", and so does each successor. The control stops 11,000 members short.
+It is then done again with a waiting sale that only reads a member.
 
 Promises: "once a shard has voted, its commit refuses nothing"; an acknowledged commit survives; pausing nodes costs only time.
 
@@ -19,7 +20,8 @@ import signal
 import sys
 import time
 
-from rig import CONTROL, SHOW_LOGS, Cluster, SetUpFailed, Skipped, brief, eventually, failed, judge, require
+from rig import CONTROL, SHOW_LOGS, Cluster, Skipped, brief, eventually, failed, judge, require
+from tails import add_backlog
 
 BACKLOG = 20_000 if CONTROL else 31_000
 
@@ -39,7 +41,7 @@ def choose(where):
     raise Skipped("the shards are not placed as this script needs")
 
 
-def check():
+def check(only_reads):
     with Cluster(size=5, shards=15, memory_mib=1024) as cluster:
         cluster.settle()
         where = {tag: cluster.locate(tag) for tag in cluster.tags}
@@ -66,17 +68,15 @@ def check():
 
         waiter.insist(*sale(lost, "before", "ZADD", board, 1, "before"))
         send(signal.SIGSTOP, *paused)
-        waiter.send([sale(lost, "waits", "ZADD", board, 1, "waits")])
+        waiter.send([sale(lost, "waits", *(("ZSCORE", board, "s99") if only_reads else ("ZADD", board, 1, "waits")))])
         time.sleep(5.5)
-        added, deadline, replies = 0, time.monotonic() + 90, []
-        while added < BACKLOG:
+
+        def add(added):
             # The first blocks use up the allowance for merges. From then on the tail alone does.
-            reply = client.block([*map(zadd, others), zadd(board)]) if added < 900 else client(*zadd(board))
-            added += 64 * (not failed(reply))
-            if added and failed(reply) and "UNAVAILABLE" in str(reply):
-                break  # The board takes no more until the sale has ended, which bounds its tail.
-            if time.monotonic() > deadline:
-                raise SetUpFailed(f"only {added} members were added, and then {brief(reply)}")
+            return client.block([*map(zadd, others), zadd(board)]) if added < 900 else client(*zadd(board))
+
+        add_backlog(cluster, leader, board, add, BACKLOG)
+        replies = []
         for n in range(10):
             # This one may be refused while it brings the tail into memory.
             for again in range(5):
@@ -107,4 +107,4 @@ def check():
         eventually(10, cluster.stuck_shards, "afterwards")
 
 
-judge(check)
+judge(lambda: check(only_reads=False) or check(only_reads=True))

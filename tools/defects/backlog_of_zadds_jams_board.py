@@ -5,6 +5,7 @@ board on a healthy shard. The board takes 34,000 members of 2,030 bytes, which s
 nodes resume. In the healthy, idle cluster every ZCARD then gets OVERLOADED. The control leaves out the pause.
 With BACKLOG=14000 reads are served, but each merges the whole tail again in about half a second, so 16 readers stall the
 shard and cause elections. With MEMORY=1024 plain reads have the tail merged, but one in a pinned snapshot gets an ERR.
+It is then done again with a waiting sale that only reads a member.
 
 Promises: a request within the stated limits is served; a sorted set need not fit in memory; a node stays within --memory.
 
@@ -18,13 +19,13 @@ import os
 import signal
 import time
 
-from rig import CONTROL, Cluster, SetUpFailed, at_once, brief, eventually, failed, judge, require
-from tails import Outage
+from rig import CONTROL, Cluster, at_once, brief, eventually, failed, judge, require
+from tails import Outage, add_backlog
 
 BACKLOG, MEMORY = int(os.environ.get("BACKLOG", 34_000)), int(os.environ.get("MEMORY", 256))
 
 
-def check():
+def check(only_reads):
     with Cluster(size=5, shards=10, memory_mib=MEMORY) as cluster:
         outage, names = Outage(cluster, lists=1), itertools.count()
         client, waiter, lost = outage.client, cluster.client(outage.via), outage.lost
@@ -33,7 +34,8 @@ def check():
             client.insist("ZADD", key, 0, "first")
 
         def sale(name):
-            return "TXN", lost + name, "SET", f"{lost}invoice:{name}", "x" * 1000, "ZADD", board, 1, name
+            clause = ("ZSCORE", board, "first") if only_reads else ("ZADD", board, 1, name)
+            return "TXN", lost + name, "SET", f"{lost}invoice:{name}", "x" * 1000, *clause
 
         def zadd(key):
             return "ZADD", key, *[w for _ in range(64) for w in (0, f"{next(names):08}"[::-1].ljust(2030, "x"))]
@@ -43,15 +45,12 @@ def check():
             outage.signal(signal.SIGSTOP)
         waiter.send([sale("waits")])
         time.sleep(5.5)
-        added, deadline = 0, time.monotonic() + 90
-        while added < BACKLOG:
+
+        def add(added):
             # The first blocks use up the allowance for merges. From then on the tail alone does.
-            reply = client.block([*map(zadd, others), zadd(board)]) if added < 900 else client(*zadd(board))
-            added += 64 * (not failed(reply))
-            if added and failed(reply) and "UNAVAILABLE" in str(reply):
-                break  # The board takes no more until the sale has ended, which bounds its tail.
-            if time.monotonic() > deadline:
-                raise SetUpFailed(f"only {added} members were added, and then {brief(reply)}")
+            return client.block([*map(zadd, others), zadd(board)]) if added < 900 else client(*zadd(board))
+
+        add_backlog(cluster, outage.via, board, add, BACKLOG)
         time.sleep(4)
         outage.signal(signal.SIGCONT)
         eventually(30, lambda: cluster.unhealthy(outage.via), "after the pause")
@@ -73,4 +72,4 @@ def check():
         require(not refused, f"{refused} of 80 ZRANKs were refused")
 
 
-judge(check)
+judge(lambda: check(only_reads=False) or check(only_reads=True))

@@ -132,6 +132,11 @@ class SharedRedis(redis.Redis):
         pool.connection_class = mixed(DroppedIfInterrupted, mixed(KeepingNestedErrors, pool.connection_class))
         self._pool = pool
 
+    def client(self):
+        own = super().client()
+        own._calls = self._calls
+        return own
+
     def execute_command(self, *command, **options):
         refuse(LASTING | OF_BLOCKS, command[0])
         with self._calls.counting():

@@ -8,10 +8,12 @@ Behind a lost anchor, a sorted set's tail grew until it could not be read, or un
 
 **The cause.** There were two. Every write that could not afford the merge left notes, while the leader's own merge could not lock the key, and nothing bounded that. And a commit counted the members under a fresh set of limits, although a replay must have none.
 
-**The fix.** A merge that cannot have its key closes it to further sharers, until those that hold it have gone. The count inherits the replay's freedom from limits.
+**The fix.** A merge that cannot have its key, and finds 256 notes or more, closes it to further sharers until those that hold it have gone. The count inherits the replay's freedom from limits.
 
-**The tests.** `a_tail_that_cannot_be_merged_stops_growing_until_its_key_is_free`, whose mutant is `unmerged_tail_stops_growing`, and the scripts `backlog_of_zadds_ends_cluster` and `backlog_of_zadds_jams_board`. Their set-up now ends when the board takes no more. With the bound, no test can reach the second cause.
+**The first form of the fix** went only by writers, and closed a key however short its tail was. Another independent model's test showed that an intent which only read a member let the tail grow as before, and that one batch on forty boards closed the last of them. With that reader it also reached the second cause, and found it mended.
 
-**The cost.** A sorted set on which a write has met over 4 MiB of merging takes no writes while an intent on it waits for a lost shard. If that intent aborts, each read merges the tail for itself until the next write.
+**The tests.** `a_tail_that_cannot_be_merged_stops_growing_until_its_key_is_free`, whose mutant is `unmerged_tail_stops_growing`, and the scripts `one_batch_closes_board`, `backlog_of_zadds_ends_cluster` and `backlog_of_zadds_jams_board`. The set-up of the last two ends when one leader has refused the board's writes for four seconds. With the bound, no test is known to reach the second cause.
+
+**The cost.** A sorted set that has 256 notes, and on which a write has met over 4 MiB of merging, takes no writes while an intent on it waits for a lost shard. If that intent aborts, each read merges the tail for itself until the next write.
 
 **What else was weighed.** A list counts its tail from its header. A sorted set's header cannot tell that, and counting the notes would make every write load them.

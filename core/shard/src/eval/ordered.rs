@@ -215,9 +215,19 @@ pub fn spare_members(key: &Key, removes: bool) -> Result<Option<u64>, Reason> {
 
 /// Whether a note is in memory at the start of the key's tail.
 pub fn has_tail(key: &Key) -> bool {
-    let Some(place) = key.meta.kind.tail() else { return false };
-    with_rows(key, &mut RowWork::default(), |rows| tail::read(place, tail::UNDATED.at, 1, rows))
-        .is_ok_and(|notes| !notes.is_empty())
+    count_notes(key, 1).is_ok_and(|count| count > 0)
+}
+
+/// Whether all of the key's tail is in memory, and one merge takes more than that.
+pub fn has_short_tail(key: &Key) -> bool {
+    let most = tail::MERGED_AT_ONCE.get();
+    count_notes(key, most).is_ok_and(|count| count < most)
+}
+
+fn count_notes(key: &Key, most: usize) -> Result<usize, Reason> {
+    let Some(place) = key.meta.kind.tail() else { return Ok(0) };
+    with_rows(key, &mut RowWork::default(), |rows| tail::read(place, tail::UNDATED.at, most, rows))
+        .map(|notes| notes.len())
 }
 
 fn with_rows<T>(key: &Key, work: &mut RowWork, read: impl FnOnce(&mut dyn Rows) -> T) -> T {

@@ -78,7 +78,7 @@ pub struct Lock {
     pub(super) claims: Claim,
     /// How many of those have each anchor.
     pub(super) anchors: BTreeMap<Slot, u32>,
-    /// Whether those have [kept out a merge](super::LockTable::close_to_sharers) of its tail.
+    /// Whether its holders have [kept out a merge](super::LockTable::close_to_sharers) of its tail.
     pub(super) is_closed_to_sharers: bool,
     delegation: Option<Delegation>,
     /// The holders that will write, by the timestamp that each will commit above.
@@ -257,7 +257,7 @@ impl Lock {
         assert!(was_held, "{holder:?} released a lock that it did not hold");
         self.held[request.mode as usize] -= 1;
         self.claims -= request.claim;
-        self.is_closed_to_sharers &= self.claims.writes();
+        self.is_closed_to_sharers &= self.is_held();
         if request.claim.writes()
             && let Entry::Occupied(count) =
                 self.anchors.entry(holder.anchor).and_modify(|it| *it -= 1)

@@ -157,12 +157,12 @@ impl LockTable {
         inflated.chain(light.map(|hold| &hold.holder.anchor)).all(|&it| it == anchor)
     }
 
-    /// Follows a merge that could not have its key. No more writers share that until the present ones have gone, or
+    /// Follows a merge that could not have its key. No more writers share that until its holders have gone, or
     /// its tail would grow for as long as one of them waited for its anchor.
     pub fn close_to_sharers(&mut self, key: KeyId) {
         if let Some(lock) = self.get_mut(&LockId::whole(key)) {
             // mutant: unmerged_tail_stops_growing
-            lock.is_closed_to_sharers = lock.claims.writes();
+            lock.is_closed_to_sharers = lock.is_held();
         }
     }
 

@@ -11,6 +11,7 @@ use tallyport_model::{
         List, OrderedKind, SortedSet,
         list::{ListStep, Side},
         sorted_set::{End, Only, Score, SortedSetStep},
+        tail::MERGED_AT_ONCE,
     },
     request::{Request, Ties},
     step::{Op, Output, ReadOp, Step, WriteOp},
@@ -184,6 +185,11 @@ fn a_commit_does_not_rewrite_more_of_a_tree_than_it_may_though_the_notes_are_sma
 
 #[test]
 fn a_tail_that_cannot_be_merged_stops_growing_until_its_key_is_free() {
+    grow_tail_behind(zadd(1..2, short));
+    grow_tail_behind(SortedSet::op(&SortedSetStep::Score("nobody".into())));
+}
+
+fn grow_tail_behind(stuck: Op) {
     Threshold::shrink(tallyport_shard::MAX_MERGE_BYTES.bit());
     let age = tallyport_shard::Tuning::default().max_attempt_age;
     let mut harness = Harness::tuned(|tuning| tuning.shard.max_attempt_age = age);
@@ -191,7 +197,7 @@ fn a_tail_that_cannot_be_merged_stops_growing_until_its_key_is_free() {
     let name = |score| format!("{score:x<300}");
     let add = |round: i64| steps("b1", [zadd(5 * round..5 * (round + 1), name)]);
     run(&mut harness, add(0));
-    prepare(&mut harness, add(1));
+    prepare(&mut harness, steps("b1", [stuck]));
     // The late one of these begins a tail that no commit can afford.
     commit_backwards(&mut harness, [add(2), add(3)]);
     harness.kill_coordinator();
@@ -204,7 +210,8 @@ fn a_tail_that_cannot_be_merged_stops_growing_until_its_key_is_free() {
         harness.pass(100);
         harness.last_commit() != before
     };
-    assert_eq!((4..50).take_while(is_added).count(), 1);
+    // A short tail closes nothing, and this one has 5 notes more in each round.
+    assert_eq!((4..100).take_while(is_added).count(), MERGED_AT_ONCE.get() / 5);
     assert!(has_notes(&mut harness));
 
     news.into_iter().for_each(|kind| harness.allow(kind));

@@ -2,8 +2,8 @@
 //!
 //! One begins when a commit could not afford a merge, or when a request that needs the order would be too large with
 //! it. It locks its key whole, as a transaction that began at that moment would, and changes nothing that a read
-//! can see. Yet the key gets a new version, which fails a watch. A job that cannot have its key gives up and closes it
-//! to further sharers. The next write that meets the tail begins another.
+//! can see. Yet the key gets a new version, which fails a watch. A job that cannot have its key gives up, and if the tail
+//! is long it closes the key to further sharers. The next write that meets the tail begins another.
 
 use tallyport_model::{
     Blob, Clock, HashSet,
@@ -109,6 +109,12 @@ impl Leader {
     /// Follows a merge that has found the shard busy, or may have left notes.
     pub(super) fn repeat_merge(&mut self, plan: &Plan, clock: &mut Clock) {
         self.start_merge(&plan.steps[0].key, merge_of(plan).expect("it is a merge"), clock);
+    }
+
+    /// Follows a merge that cannot have its key. A short tail may grow, since the next write may well merge it.
+    pub(super) fn give_merge_up(&mut self, plan: &Plan) {
+        let long = plan.keys().filter(|&id| !ordered::has_short_tail(&self.cache[id]));
+        long.for_each(|id| self.locks.close_to_sharers(id));
     }
 
     /// Commits one part, and goes on if there may be more.

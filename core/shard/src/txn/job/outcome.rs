@@ -164,7 +164,7 @@ impl Leader {
                 )
             }
             (Task::MergeTail, Refusal::Busy) => self.repeat_merge(&job.plan, clock),
-            (Task::MergeTail, _) => job.plan.keys().for_each(|id| self.locks.close_to_sharers(id)),
+            (Task::MergeTail, _) => self.give_merge_up(&job.plan),
             (Task::CheckReceipt { .. }, _) => {}
             (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.
