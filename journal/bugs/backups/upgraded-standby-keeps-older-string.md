@@ -10,6 +10,8 @@
 
 **What else was considered.** Refusing every earlier standby is simpler, but leaves all who upgrade without one while it is filled. Mending one would need a comparison of every key, which costs as much as filling it.
 
+**A wrong advice.** A copy of the backup that was merely behind the standby was taken to show a split, and the operator was told to erase the newer copy. Another independent model's test showed that, in `lagging_copy_condemns_standby`. It now has an error of its own.
+
 **What is left.** The first form of the fix refused `promote --now` too, so a standby whose backup was lost could never be opened. That command now promotes it with a warning, and it may then be torn, since nothing can check it. By reading, a plain restore that `46479ff47` began across a split can be finished by this release, and keep an older value.
 
 **The cost.** A plain `promote` refuses an upgraded standby until the new `restore --follow` has read the backup's manifest once. The check errs towards refusal: it also refuses a standby of a cluster that split at any time, if that standby has moved on from its first backup. A standby that an earlier release had only partly filled must begin again.

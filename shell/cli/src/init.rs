@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
+use tallyport_client::Client;
 use tallyport_model::placement::{AdminAnswer, Status};
 
 use crate::{
@@ -17,6 +18,8 @@ use crate::{
 
 /// How long after every shard serves to go on waiting for the last replicas to catch up.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one of several nodes has to begin to answer.
+const STARTING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,7 +36,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut admin = Admin::with_retries(args.host.client_of_one()?);
+    let mut admin = Admin::with_retries(first_to_answer(&args.host)?);
     let mut progress = Progress::new();
     let began = Instant::now();
     let formed = loop {
@@ -61,6 +64,18 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// The nodes may have only just been started.
+fn first_to_answer(host: &Host) -> Result<Client> {
+    let began = Instant::now();
+    while host.has_several() && began.elapsed() < STARTING_TIME {
+        if let Some(client) = host.clients_of_each()?.flatten().next() {
+            return Ok(client);
+        }
+        sleep(POLL_INTERVAL);
+    }
+    host.client()
 }
 
 /// Decides when a cluster that is starting may be called ready.

@@ -28,15 +28,14 @@ impl Host {
         Ok(Client::new(&self.host).with_credentials(self.credentials.load()?))
     }
 
-    /// A client that stays with the first node that answers, or else with the first of all. Unlike a client of
-    /// several nodes, it accepts one that is in no cluster.
-    pub fn client_of_one(&self) -> Result<Client> {
+    /// A client of each node, or nothing if that does not answer. Unlike a client of several nodes, it accepts one
+    /// that is in no cluster.
+    pub fn clients_of_each(&self) -> Result<impl Iterator<Item = Option<Client>>> {
         let credentials = self.credentials.load()?;
-        let client_of = |host: &String| Client::new([host]).with_credentials(credentials.clone());
-        let answers = |host: &&String| {
-            !self.has_several() || Admin::without_retries(client_of(host)).status().is_ok()
-        };
-        Ok(client_of(self.host.iter().find(answers).unwrap_or(&self.host[0])))
+        Ok(self.host.iter().map(move |host| {
+            let client = || Client::new([host]).with_credentials(credentials.clone());
+            Admin::without_retries(client()).status().is_ok().then(client)
+        }))
     }
 
     pub fn has_several(&self) -> bool {

@@ -28,9 +28,10 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let ask = |client| Admin::without_retries(client).status();
     let status = match ask(args.host.client()?) {
-        // No member has answered, but a node that is in no cluster may.
+        // No member has answered. There is no cluster if every node says so, and otherwise its members may be down.
         Err(error) if args.host.has_several() => {
-            ask(args.host.client_of_one()?).map_err(|_| error)?
+            let all: Option<Vec<_>> = args.host.clients_of_each()?.collect();
+            all.and_then(|mut all| ask(all.swap_remove(0)).ok()).ok_or(error)?
         }
         result => result?,
     };

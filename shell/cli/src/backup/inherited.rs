@@ -31,16 +31,24 @@ fn is_vouched_for(reports: &[RestoreReport]) -> bool {
     })
 }
 
-/// Whether this backup shows that no shard split within what the standby has been given.
-fn shows_no_split(manifest: &Manifest, report: &RestoreReport) -> bool {
+/// Whether this backup goes as far as what the standby has been given.
+fn covers(manifest: &Manifest, report: &RestoreReport) -> bool {
     let newest = report.notes.standby.map(|it| it.round.map_or(it.applied, |round| round.to).at);
-    let was_filled_from_it = report.notes.origin.is_some_and(|it| it.mark.backup == manifest.id);
     manifest.checkpoints.map(|[_, latest]| latest.at) >= newest
-        && (manifest.splits.is_none() || was_filled_from_it && !manifest.spans_split())
+}
+
+fn shows_no_split(manifest: &Manifest, report: &RestoreReport) -> bool {
+    let was_filled_from_it = report.notes.origin.is_some_and(|it| it.mark.backup == manifest.id);
+    manifest.splits.is_none() || was_filled_from_it && !manifest.spans_split()
 }
 
 /// The manifest must be that of a backup of the cluster that the standby follows.
 pub fn ensure_followable(reports: &[RestoreReport], manifest: &Manifest) -> Result<()> {
+    ensure!(
+        is_vouched_for(reports) || reports.iter().all(|it| covers(manifest, it)),
+        "an earlier release fed this standby with more than this backup has, so the backup cannot \
+         check it; keep the standby, and run this command again once the backup has caught up"
+    );
     // mutant: inherited_standby_is_checked
     ensure!(
         is_vouched_for(reports) || reports.iter().all(|it| shows_no_split(manifest, it)),
@@ -109,6 +117,8 @@ mod tests {
         ] {
             assert_eq!(ensure_followable(&inherited, &manifest).is_ok(), is_sound);
         }
+        let behind = ensure_followable(&inherited, &backup(1, 5, 19)).unwrap_err();
+        assert!(behind.to_string().contains("keep the standby"));
         assert!(ensure_promotable(&inherited, false).is_err());
         for sound in [standby(false, 0), standby(true, VOUCHED | 8 << 32)] {
             ensure_followable(&sound, &backup(1, 4, 30)).unwrap();

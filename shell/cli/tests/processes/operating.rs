@@ -42,7 +42,11 @@ fn status_and_init_use_the_first_host_that_answers_although_it_is_in_no_cluster(
     eventually("the node to answer", || {
         tallyport(&format!("status --host {host}")).output().unwrap().status.success().then_some(())
     });
-    assert!(says("status").contains("NO CLUSTER"));
+    let status = |hosts: String| tallyport(&format!("status --host {hosts}")).output().unwrap();
+    assert!(!status(format!("{dead},{host}")).status.success(), "the dead node may be a member");
+    assert!(
+        String::from_utf8_lossy(&status(format!("{host},{host}")).stdout).contains("NO CLUSTER")
+    );
     says("init --nodes 1");
     assert!(!says("status").contains("NO CLUSTER"));
 }

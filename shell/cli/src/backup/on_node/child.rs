@@ -8,12 +8,17 @@ use std::{
     },
     path::{Path, PathBuf},
     process::{self, Command, Stdio},
+    sync::mpsc,
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    process::{Pid, WaitOptions, waitpid},
+};
 use tallyport_model::{
     codec,
     control::decode_order,
@@ -36,6 +41,8 @@ const LONG_JOBS_PATIENCE: u32 = 6;
 /// A process that waits for nothing, and says nothing for this long, has been paused or is stuck. A long job
 /// has several times as much.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a killed process has to give its memory back, before another may start.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The node holds a message several times over, so one may take only this fraction of the job's memory.
 const MESSAGE_DIVISOR: usize = 4;
 /// So many characters of a complaint are passed on.
@@ -153,8 +160,14 @@ impl Child {
 
 impl Drop for Child {
     fn drop(&mut self) {
+        if self.has_ended() {
+            return;
+        }
         _ = self.process.kill();
-        _ = self.process.wait();
+        // A debugger or a hung disk can keep it for ever, and its job must go elsewhere meanwhile.
+        let (pid, (reaping, reaped)) = (Pid::from_child(&self.process), mpsc::channel());
+        thread::spawn(move || reaping.send(waitpid(Some(pid), WaitOptions::empty())));
+        _ = reaped.recv_timeout(EXIT_TIMEOUT);
     }
 }
 
