@@ -28,9 +28,9 @@ def frame(payload):
 
 
 def check():
-    # Greeting::Hello from node 7, with no address, to whoever listens, on plane 0, in run 0. It speaks any
+    # Greeting::Hello from node 7, with no address, to whoever listens, for a link, in run 0. It speaks any
     # version, and requires none.
-    hello = frame(bytes([0, 7, 0, 0, 1, 0, 0, 127, 0]))
+    hello = frame(bytes([0, 7, 0, 0, 1, 0, 127, 0]))
     # No gossip, the head of a packet that asks for an answer, and one item.
     piece = frame(struct.pack("<BBIIHBI", 0, 1, 0, 0, 0, PIECE, 1 << 20) + bytes(1 << 20))
     with Cluster(memory_mib=256) as cluster:

@@ -76,11 +76,6 @@ impl Layout {
         layout
     }
 
-    /// The layout of only those members that are `wanted`.
-    pub fn among(&self, wanted: impl Fn(NodeId) -> bool) -> Layout {
-        Layout::new(self.members.iter().copied().filter(|it| wanted(it.node)))
-    }
-
     /// The nodes to which `node` has fixed links. It has none unless it is a member.
     pub fn neighbours(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         let links = self.vertex(node).map_or(&[][..], |vertex| self.links(vertex));

@@ -272,7 +272,7 @@ impl Acceptor {
         }
     }
 
-    /// Once a pending peer's greeting is accepted, gives the connection to its plane.
+    /// Once a pending peer's greeting is accepted, gives the connection to the switchboard.
     fn read_greeting(&mut self, key: usize, node: &Shared) {
         let Some(greeting) = self.pending_peers[key].0.listen(&node.address_book).transpose()
         else {

@@ -57,7 +57,7 @@ pub struct Config {
     /// About how long the scrub takes to check all of the node's rows once. Zero turns it off.
     pub scrub_period: Duration,
     /// The most packets a second that the node's busy links write between them.
-    /// With none, each set of links keeps the transport's default.
+    /// With none, it depends on the number of threads.
     pub packet_rate: Option<u32>,
     /// Whether replicas take part after a short wait, even without evidence that the disk is
     /// current.

@@ -2,7 +2,7 @@
 //!
 //! A [`switchboard`] joins one transport to its [`connection`]s. Each of those begins with a [`handshake`],
 //! and carries checksummed [`frame`]s, which also pass on the [counts of synced writes](sync_gossip).
-//! No thread owns a switchboard: the [`network`] lends it to whichever worker is between two turns.
+//! No thread owns the switchboard: the [`network`] lends it to whichever worker is between two turns.
 
 mod connection;
 mod copy_throttle;
@@ -22,7 +22,7 @@ pub use copy_throttle::{CopyBudget, CopyThrottle};
 pub use handshake::{AddressBook, PendingPeer};
 pub use identify::{node_at, runs_earlier_release};
 pub use names::resolve;
-pub use network::{Network, Plane};
+pub use network::Network;
 use tallyport_model::{NodeId, version::Version};
 
 /// Why a connection closed.

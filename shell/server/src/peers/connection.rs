@@ -63,25 +63,19 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn dial(
-        target: Target,
-        address: String,
-        plane: u16,
-        book: &AddressBook,
-        now: Instant,
-    ) -> Connection {
-        let (to, plane) = match target {
-            Target::Node(node) => (Some(node), Some(plane)),
-            Target::Back(node) => (Some(node), None),
-            Target::Address(_) => (None, None),
+    pub fn dial(target: Target, address: String, book: &AddressBook, now: Instant) -> Connection {
+        let (to, is_link) = match target {
+            Target::Node(node) => (Some(node), true),
+            Target::Back(node) => (Some(node), false),
+            Target::Address(_) => (None, false),
         };
-        let connection = Connection::new(to, address, plane, book, now);
+        let connection = Connection::new(to, address, is_link, book, now);
         Connection { dialled: Some(target), ..connection }
     }
 
     pub fn accept(peer: AcceptedPeer, book: &AddressBook, now: Instant) -> Connection {
         let AcceptedPeer { socket, hello, inbound } = peer;
-        let connection = Connection::new(Some(hello.from), hello.address, hello.plane, book, now);
+        let connection = Connection::new(Some(hello.from), hello.address, hello.is_link, book, now);
         Connection { socket: Some(socket), peer: Some(hello.from), inbound, ..connection }
     }
 
@@ -89,7 +83,7 @@ impl Connection {
     fn new(
         to: Option<NodeId>,
         address: String,
-        plane: Option<u16>,
+        is_link: bool,
         book: &AddressBook,
         now: Instant,
     ) -> Connection {
@@ -99,7 +93,7 @@ impl Connection {
             dialled: None,
             peer: None,
             address,
-            carries_letters: plane.is_none(),
+            carries_letters: !is_link,
             is_dialled_back: false,
             opened_at: now,
             displaced_at: None,
@@ -108,7 +102,7 @@ impl Connection {
             listed_to_flush: false,
             inbound: Inbound::default(),
             inbound_memory: book.frame_budget.empty_reservation(),
-            outbound: book.greet(to, plane),
+            outbound: book.greet(to, is_link),
             gossip: (GossipSender::new(book.sync_counts.clone(), to), GossipReceiver::default()),
             packets_counted: PacketCount::default(),
             has_uncounted_packets: false,

@@ -61,8 +61,8 @@ pub struct Hello {
     pub address: String,
     /// Missing if whoever is at the dialled address will do.
     pub to: Option<NodeId>,
-    /// The plane of which the connection is a link. Without one it carries letters.
-    pub plane: Option<u16>,
+    /// Whether the connection is a link. Any other carries letters.
+    pub is_link: bool,
     /// The [number](tallyport_model::last_run::LastRun::number) of the sender's run.
     pub run: u64,
     /// The newest cluster version that the sender speaks.
@@ -207,12 +207,12 @@ impl AddressBook {
     }
 
     /// An outbound queue that opens with this node's greeting.
-    pub fn greet(&self, to: Option<NodeId>, plane: Option<u16>) -> Outbound {
+    pub fn greet(&self, to: Option<NodeId>, is_link: bool) -> Outbound {
         let mut outbound = self.opening(Greeting::Hello(Hello {
             from: self.node,
             address: self.address.clone(),
             to,
-            plane,
+            is_link,
             run: self.run,
             speaks: SPEAKS,
             requires: self.version().required,
@@ -282,7 +282,7 @@ pub struct PendingPeer {
     received: Vec<u8>,
 }
 
-/// A connection whose greeting was accepted, on its way to its plane.
+/// A connection whose greeting was accepted, on its way to the switchboard.
 pub struct AcceptedPeer {
     pub socket: Socket,
     pub hello: Hello,

@@ -31,7 +31,7 @@ fn greet(address: &str, tls: Option<&NodeTls>) -> Result<NodeId, LinkError> {
     socket.register(poll.registry(), Token(0))?;
 
     let address_book = AddressBook::new(NOBODY, String::new(), 0);
-    let (mut greeting, mut peer) = (address_book.greet(None, None), PendingPeer::new(socket));
+    let (mut greeting, mut peer) = (address_book.greet(None, false), PendingPeer::new(socket));
     let deadline = Instant::now() + REPLY_TIMEOUT;
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
         poll.poll(&mut events, Some(left))?;

@@ -1,13 +1,9 @@
-//! The node's switchboards, which its threads take turns to run.
+//! The node's switchboard, which its threads take turns to run.
 //!
-//! A thread of its own would add two wake-ups to every message. So a switchboard is behind a lock, and a
+//! A thread of its own would add two wake-ups to every message. So the switchboard is behind a lock, and a
 //! worker runs it before and after each turn. One that finds it taken leaves its frames in the inbox for
 //! the holder, and never waits. One of the sleeping workers *watches* the sockets. If all of them are in
 //! long turns, the [standby](crate::worker::crew) runs it, so that no relayed frame waits for those.
-//!
-//! One thread's worth of sockets is enough for about six workers. A node with more has more *planes*, each
-//! with its own transport and connections. The first has every member, and the others have the members
-//! that are as large. A worker sends on one plane, so a group's appends keep their order.
 
 use std::{
     io,
@@ -20,7 +16,7 @@ use std::{
 };
 
 use mio::{Poll, Registry, Waker};
-use tallyport_model::{Instant, NodeId, frame::Frame, placement::ShardMap};
+use tallyport_model::{Instant, NodeId, frame::Frame};
 use tallyport_node::Input;
 use tallyport_transport::{Budget, Order, Settings, Transport};
 
@@ -39,7 +35,8 @@ use crate::{
     worker::pacing::LONGEST_INTERVAL,
 };
 
-const WORKERS_PER_PLANE: u16 = 6;
+/// Unless a rate is set, a node may write so many packets a second for every so many threads.
+const PACKET_RATE: (u32, u16) = (40_000, 6);
 /// The sockets are read again before a write if they were last read this long ago. That finds answers
 /// which let links be written, and which would otherwise be taken for silence.
 const READ_AGAIN: Duration = Duration::from_micros(250);
@@ -48,21 +45,10 @@ const MAX_RUNS: usize = 2;
 /// A node that stops waits this long at most for its links to write what they hold.
 const LAST_FRAMES: Duration = Duration::from_millis(30);
 
-fn planes_for(workers: u16) -> u16 {
-    workers.div_ceil(WORKERS_PER_PLANE)
-}
-
-/// All of a node's planes.
+/// The switchboard, and what the threads that run it tell each other. The times are the node's.
 pub struct Network {
-    planes: Vec<Plane>,
-}
-
-/// One switchboard, and what the threads that run it tell each other. The times are the node's.
-pub struct Plane {
     held: Mutex<Held>,
     inbox: Arc<Inbox>,
-    /// The first plane's, for the frames that this one has no way for.
-    fallback: Option<Arc<Inbox>>,
     poller: Registry,
     started_at: std::time::Instant,
     /// When it must next be written.
@@ -127,115 +113,84 @@ impl Network {
         mailboxes: &[Arc<Mailbox<Mail>>],
         started_at: std::time::Instant,
     ) -> io::Result<Network> {
-        let count = planes_for(config.threads);
-        let mut settings = Settings {
+        let settings = Settings {
             // A packet can wait for the peer's next round, and its answer for this node's.
             pause: 2 * LONGEST_INTERVAL,
             page_budget: Budget::new(Shares::of(config.memory).clients),
             piece_budget: receive_budget(config.memory),
             ..Settings::default()
         };
-        if let Some(rate) = config.packet_rate {
-            settings = settings.with_packet_rate(rate / u32::from(count));
-        }
-        let mut planes = Vec::<Plane>::new();
-        for number in 0..count {
-            let poll = Poll::new()?;
-            let (poller, waker) =
-                (poll.registry().try_clone()?, Waker::new(poll.registry(), MAIL)?);
-            let inbox = Arc::new(Inbox { post: Mutex::default(), has_post: false.into(), waker });
-            let own = inbox.clone();
-            let switchboard = Switchboard::new(
-                number,
-                Transport::new(book.node, book.run, settings.clone(), system::random(), Instant(0)),
-                poll,
-                (book.clone(), config.tls().cloned()),
-                move |resolved| own.give(Job::Resolved(resolved)),
-            )?;
-            let (post, mailbags) = (Post::default(), Mailbags::new(mailboxes));
-            let held = Held { switchboard, post, mailbags, node: book.node, read_at: Instant(0) };
-            let (due, watched_until, visited_at, relayed) = Default::default();
-            planes.push(Plane {
-                held: held.into(),
-                inbox,
-                fallback: planes.first().map(|first| first.inbox.clone()),
-                poller,
-                started_at,
-                due,
-                watched_until,
-                visited_at,
-                relayed,
-            });
-        }
-        Ok(Network { planes })
+        let usual_rate = PACKET_RATE.0 * u32::from(config.threads.div_ceil(PACKET_RATE.1));
+        let settings = settings.with_packet_rate(config.packet_rate.unwrap_or(usual_rate));
+        let poll = Poll::new()?;
+        let (poller, waker) = (poll.registry().try_clone()?, Waker::new(poll.registry(), MAIL)?);
+        let inbox = Arc::new(Inbox { post: Mutex::default(), has_post: false.into(), waker });
+        let own = inbox.clone();
+        let switchboard = Switchboard::new(
+            Transport::new(book.node, book.run, settings, system::random(), Instant(0)),
+            poll,
+            (book.clone(), config.tls().cloned()),
+            move |resolved| own.give(Job::Resolved(resolved)),
+        )?;
+        let (post, mailbags) = (Post::default(), Mailbags::new(mailboxes));
+        let held = Held { switchboard, post, mailbags, node: book.node, read_at: Instant(0) };
+        let (due, watched_until, visited_at, relayed) = Default::default();
+        Ok(Network {
+            held: held.into(),
+            inbox,
+            poller,
+            started_at,
+            due,
+            watched_until,
+            visited_at,
+            relayed,
+        })
     }
 
-    pub fn planes(&self) -> &[Plane] {
-        &self.planes
-    }
-
-    /// The number of the plane on which a worker sends, and which it runs.
-    pub fn plane_of(&self, worker: u16) -> usize {
-        usize::from(worker) % self.planes.len()
-    }
-
-    /// Passes on an order, which was given under this map.
-    pub fn obey(&self, order: &Order, map: Option<&ShardMap>) {
-        self.planes[0].inbox.give(Job::Obey(order.clone()));
-        for (plane, number) in self.planes.iter().zip(0..).skip(1) {
-            let profile = |node| map.and_then(|map| map.profile(node));
-            let has_plane = |node| profile(node).is_some_and(|it| planes_for(it.workers) > number);
-            plane.inbox.give(Job::Obey(match order {
-                Order::Layout(layout) => Order::Layout(layout.among(has_plane).into()),
-                other => other.clone(),
-            }));
-        }
+    pub fn obey(&self, order: Order) {
+        self.inbox.give(Job::Obey(order));
     }
 
     pub fn send_letter(&self, address: String, frame: Frame) {
-        self.planes[0].inbox.give(Job::Letter(address, frame));
+        self.inbox.give(Job::Letter(address, frame));
     }
 
-    /// Takes a connection that a peer dialled. It is closed if it is for a plane that this node lacks.
+    /// Takes a connection that a peer dialled.
     pub fn accept(&self, peer: AcceptedPeer) {
-        if let Some(plane) = self.planes.get(usize::from(peer.hello.plane.unwrap_or(0))) {
-            plane.inbox.give(Job::Accept(peer.into()));
-        }
+        self.inbox.give(Job::Accept(peer.into()));
     }
 
     /// How many messages this node has passed on for others.
     pub fn relayed(&self) -> u64 {
-        self.planes.iter().map(|plane| plane.relayed.load(SeqCst)).sum()
+        self.relayed.load(SeqCst)
     }
 
     /// Closes every connection, once the workers have ended. Their last frames may still await their links' turns.
     pub fn hang_up(&self) {
-        let has_frames = |plane: &&Plane| {
-            plane.run(true);
-            lock(&plane.held).switchboard.transport.backlog() > 0
+        let has_frames = || {
+            self.run(true);
+            lock(&self.held).switchboard.transport.backlog() > 0
         };
         let began = std::time::Instant::now();
-        while self.planes.iter().filter(has_frames).count() > 0 && began.elapsed() < LAST_FRAMES {
+        while has_frames() && began.elapsed() < LAST_FRAMES {
             std::thread::sleep(Duration::from_millis(1));
         }
-        self.planes.iter().for_each(|plane| lock(&plane.held).switchboard.hang_up());
+        lock(&self.held).switchboard.hang_up();
     }
 
     /// The run of each node whose frames could arrive.
     pub fn runs(&self) -> Vec<(NodeId, u64)> {
-        lock(&self.planes[0].held).switchboard.transport.runs().collect()
+        lock(&self.held).switchboard.transport.runs().collect()
     }
-}
 
-impl Plane {
-    /// Takes frames for other nodes. The caller must then [write](Plane::write).
+    /// Takes frames for other nodes. The caller must then [write](Network::write).
     pub fn post(&self, frames: &mut Vec<Frame>) {
         if !frames.is_empty() {
             self.inbox.add(|post| post.frames.append(frames));
         }
     }
 
-    /// Reads the sockets, and mails what they bring. The caller must soon [write](Plane::write).
+    /// Reads the sockets, and mails what they bring. The caller must soon [write](Network::write).
     /// Says whether it could, which it cannot while another thread runs the switchboard.
     pub fn read(&self) -> bool {
         self.run(false)
@@ -250,13 +205,13 @@ impl Plane {
         Instant(if self.inbox.has_post.load(SeqCst) { 0 } else { self.due.load(SeqCst) })
     }
 
-    /// It is readable when there is something to [read](Plane::read).
+    /// It is readable when there is something to [read](Network::read).
     pub fn poller(&self) -> BorrowedFd<'_> {
         self.poller.as_fd()
     }
 
     /// For a worker that is about to sleep `until` then, which this may bring forward. Says whether it
-    /// must watch the [poller](Plane::poller), and [say when it stops](Plane::end_watch).
+    /// must watch the [poller](Network::poller), and [say when it stops](Network::end_watch).
     pub fn begin_watch(&self, until: &mut Instant) -> bool {
         let claim = self.watched_until.compare_exchange(0, u64::MAX, SeqCst, SeqCst);
         let due = self.due();
@@ -304,10 +259,7 @@ impl Plane {
         let now = Instant(self.started_at.elapsed().as_nanos() as u64);
         let mut out = |output| match output {
             Output::Frame(frame) => mailbags.deal(frame, *node),
-            Output::News(news) if self.fallback.is_none() => {
-                mailbags.add_for_all(|| Mail::Input(Input::Links(news)))
-            }
-            Output::News(_) => {}
+            Output::News(news) => mailbags.add_for_all(|| Mail::Input(Input::Links(news))),
             Output::Packets(counts) => mailbags.add(0, Mail::Packets(counts)),
         };
         if !writes || now - *read_at >= READ_AGAIN || switchboard.has_unread() {
@@ -337,15 +289,7 @@ impl Plane {
                 Job::Resolved(resolved) => switchboard.resolved(resolved, now),
             }
         }
-        let transport = &mut switchboard.transport;
-        if let Some(fallback) = &self.fallback {
-            let is_stray = |frame: &mut Frame| !transport.reaches(frame.route().to.node);
-            let mut strays = Vec::from_iter(post.frames.extract_if(.., is_stray));
-            if !strays.is_empty() {
-                fallback.add_and_wake(|post| post.frames.append(&mut strays));
-            }
-        }
-        post.frames.drain(..).for_each(|frame| transport.send(frame, now));
+        post.frames.drain(..).for_each(|frame| switchboard.transport.send(frame, now));
     }
 }
 

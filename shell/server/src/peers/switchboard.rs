@@ -65,7 +65,6 @@ enum Errand {
 
 /// The connections, and what each is for.
 struct Sockets {
-    plane: u16,
     book: Arc<AddressBook>,
     registry: mio::Registry,
     tls: Option<NodeTls>,
@@ -87,14 +86,12 @@ struct Sockets {
 
 impl Switchboard {
     pub fn new(
-        plane: u16,
         transport: Transport,
         poll: Poll,
         (book, tls): (Arc<AddressBook>, Option<NodeTls>),
         on_resolved: impl Fn(Resolved) + Send + Sync + 'static,
     ) -> io::Result<Switchboard> {
         let sockets = Sockets {
-            plane,
             book,
             registry: poll.registry().try_clone()?,
             tls,
@@ -141,7 +138,7 @@ impl Switchboard {
         }
         sockets.list_to_read(key);
         if !sockets.connections[key].carries_letters {
-            if sockets.plane == 0 && sockets.book.is_listed(from) {
+            if sockets.book.is_listed(from) {
                 sockets.undialled.entry(from).or_default();
             }
             match self.transport.link_up(from, Dialler::Peer, now) {

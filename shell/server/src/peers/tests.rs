@@ -43,7 +43,7 @@ impl End {
         let (pending_peers, refusals, received, news, packets, now) = Default::default();
         let transport = Transport::new(NodeId(node), 1, Settings::default(), node, now);
         let node = (address_book.clone(), None);
-        let switchboard = Switchboard::new(0, transport, Poll::new().unwrap(), node, drop).unwrap();
+        let switchboard = Switchboard::new(transport, Poll::new().unwrap(), node, drop).unwrap();
         End {
             poll,
             listener,
@@ -389,7 +389,7 @@ fn each_packet_is_counted_once() {
 fn send_raw(end: &mut End, bytes: Vec<u8>) -> std::net::TcpStream {
     let mut stream = std::net::TcpStream::connect(end.address()).unwrap();
     let writer = std::thread::spawn(move || {
-        let mut greeting = AddressBook::new(NodeId(1), String::new(), 0).greet(None, None);
+        let mut greeting = AddressBook::new(NodeId(1), String::new(), 0).greet(None, false);
         greeting.flush(|greeting| stream.write(greeting)).unwrap();
         // The other end may close the connection.
         _ = stream.write_all(&bytes);

@@ -21,7 +21,7 @@ use rustix::event::{PollFd, PollFlags};
 use tallyport_model::Instant;
 
 use super::{driver::Driver, pacing::LONGEST_INTERVAL, watchdog::TurnCounter};
-use crate::{mail::Mail, mailbox::await_any, peers::Plane, shared::Shared};
+use crate::{mail::Mail, mailbox::await_any, shared::Shared};
 
 /// How long turns may hold up the links before the standby runs them.
 const PATIENCE: Duration = Duration::from_millis(5);
@@ -166,26 +166,23 @@ impl<'a> Crew<'a> {
                 let is_idle = self.is_gathered() && turns - counted.1 < IDLE_TURNS;
                 (counted, interval) = ((now, turns), if is_idle { IDLE_LOOK } else { LOOK });
             }
-            let planes = self.node.network.planes().iter();
-            let neglected = Vec::from_iter(planes.filter(|it| it.is_neglected(PATIENCE, now)));
-            match neglected.is_empty() {
-                true => thread::park_timeout(interval),
-                false => self.run_links(&neglected),
+            match self.node.network.is_neglected(PATIENCE, now) {
+                true => self.run_links(),
+                false => thread::park_timeout(interval),
             }
         }
     }
 
-    /// Runs these planes once, and waits until one of them needs it again. Workers that are late are
+    /// Runs the links once, and waits until they need it again. Workers that are late are
     /// often short of cores, so it takes no more turns than they would.
-    fn run_links(&self, planes: &[&Plane]) {
-        if !planes.iter().all(|plane| plane.read() && plane.write(self.node.now())) {
-            // A worker has one, and will do the rest when it next has a core.
+    fn run_links(&self) {
+        let network = &self.node.network;
+        if !(network.read() && network.write(self.node.now())) {
+            // A worker has them, and will do the rest when it next has a core.
             return thread::park_timeout(PATIENCE);
         }
         thread::sleep(LONGEST_INTERVAL);
-        let now = self.node.now();
-        let limit = planes.iter().map(|plane| plane.due() - now).fold(PATIENCE, Ord::min);
-        let pollers = planes.iter().map(|it| PollFd::from_borrowed_fd(it.poller(), PollFlags::IN));
-        await_any(&mut Vec::from_iter(pollers), limit);
+        let limit = PATIENCE.min(network.due() - self.node.now());
+        await_any(&mut [PollFd::from_borrowed_fd(network.poller(), PollFlags::IN)], limit);
     }
 }

@@ -502,7 +502,7 @@ impl Dispatcher {
             }
             Effect::Send(frame) => self.send_when_allowed(frame, now),
             Effect::SendToAddress(address, frame) => self.node.network.send_letter(address, frame),
-            Effect::Links(order) => self.node.network.obey(&order, self.map.as_deref()),
+            Effect::Links(order) => self.node.network.obey(order),
             Effect::Disk(request) => self.for_disk.push(request),
             Effect::WorkerMessage(worker, message) => {
                 self.send_to_worker(worker, Mail::Input(Input::WorkerMessage(message)))
@@ -584,11 +584,9 @@ impl Dispatcher {
             self.node.disk.submit(self.for_disk.drain(..));
         }
         self.for_siblings.send();
-        let network = &self.node.network;
-        let plane = &network.planes()[network.plane_of(self.index)];
-        plane.post(&mut self.for_peers);
+        self.node.network.post(&mut self.for_peers);
         if terms.own_thread.is_some() {
-            plane.write(now);
+            self.node.network.write(now);
         }
     }
 }

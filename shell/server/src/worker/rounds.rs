@@ -18,7 +18,7 @@ use super::{
     pacing::{FEW_PEERS, Pacer},
     watchdog::TurnCounter,
 };
-use crate::{mailbox::await_any, peers::Plane, system};
+use crate::{mailbox::await_any, system};
 
 /// A thread that has several workers goes over them this often at most in a round, for their mail to each other.
 const MAX_PASSES: usize = 2;
@@ -26,9 +26,8 @@ const MAX_PASSES: usize = 2;
 struct Rounds<'a> {
     crew: &'a Crew<'a>,
     thread: u16,
-    /// The seats that it holds in this round, and their planes.
+    /// The seats that it holds in this round.
     seats: Vec<u16>,
-    planes: Vec<&'a Plane>,
     pacer: Pacer,
     /// Only the gatherer uses these two.
     gathering: Gathering,
@@ -43,7 +42,6 @@ pub fn run(crew: &Crew, thread: u16, counter: &TurnCounter) {
         crew,
         thread,
         seats: Vec::new(),
-        planes: Vec::new(),
         pacer: Pacer::new(crew.node.activity.clone()),
         gathering: Gathering::default(),
         callers: Callers::default(),
@@ -59,7 +57,7 @@ pub fn run(crew: &Crew, thread: u16, counter: &TurnCounter) {
     }
 }
 
-impl<'a> Rounds<'a> {
+impl Rounds<'_> {
     fn find_seats(&mut self) {
         let Rounds { crew, thread, .. } = *self;
         if thread != GATHERER && crew.is_gathered() {
@@ -69,10 +67,6 @@ impl<'a> Rounds<'a> {
         let held = held.map(|(number, _)| number);
         if !held.clone().eq(self.seats.iter().copied()) {
             self.seats = held.collect();
-            let network = &crew.node.network;
-            let is_used = |plane| self.seats.iter().any(|&seat| network.plane_of(seat) == plane);
-            let planes = network.planes().iter().enumerate().filter(|it| is_used(it.0));
-            self.planes = planes.map(|it| it.1).collect();
         }
     }
 
@@ -94,10 +88,8 @@ impl<'a> Rounds<'a> {
             node.disk.end_round(interval);
         }
         let now = node.now();
-        for plane in &self.planes {
-            plane.note_visit(now);
-            could_run_links &= plane.write(now);
-        }
+        node.network.note_visit(now);
+        could_run_links &= node.network.write(now);
         let ended = node.now();
         if turns == 0 && self.pacer.polls(ended) {
             return self.pacer.spin(began, ended);
@@ -135,7 +127,7 @@ impl<'a> Rounds<'a> {
         }
     }
 
-    /// Waits until a worker or a plane has something to do, and reads the planes. Says when the wait ended,
+    /// Waits until a worker or the links have something to do, and reads the links. Says when the wait ended,
     /// and whether they could be read.
     fn await_input(&mut self) -> (Instant, bool) {
         let Rounds { crew, thread, .. } = *self;
@@ -156,15 +148,11 @@ impl<'a> Rounds<'a> {
             }
         }
         drop(guards);
-        let mut could_read = true;
-        for plane in &self.planes {
-            plane.note_visit(began);
-            could_read &= !is_ready() || plane.read();
-        }
-        (began, could_read)
+        crew.node.network.note_visit(began);
+        (began, !is_ready() || crew.node.network.read())
     }
 
-    /// Says for each worker, and then for each plane, whether its sockets have something.
+    /// Says for each worker, and then for the links, whether their sockets have something.
     fn sleep(
         &self,
         guards: &[MutexGuard<Option<Driver>>],
@@ -172,22 +160,21 @@ impl<'a> Rounds<'a> {
         mut until: Instant,
     ) -> Vec<bool> {
         let receivers = guards.iter().flat_map(|it| it.as_ref()).map(Driver::receiver);
-        let mut pollers = Vec::with_capacity(guards.len() + self.planes.len());
+        let mut pollers = Vec::with_capacity(guards.len() + 1);
         for receiver in receivers.clone() {
             if !receiver.begin_sleep() {
                 until = now;
             }
             pollers.push(PollFd::new(receiver.registry(), PollFlags::IN));
         }
-        let mut watched = Vec::new();
-        for &plane in &self.planes {
-            let watches = plane.begin_watch(&mut until);
-            let flags = if watches { PollFlags::IN } else { PollFlags::empty() };
-            pollers.push(PollFd::from_borrowed_fd(plane.poller(), flags));
-            watched.extend(watches.then_some(plane));
-        }
+        let network = &self.crew.node.network;
+        let watches = network.begin_watch(&mut until);
+        let flags = if watches { PollFlags::IN } else { PollFlags::empty() };
+        pollers.push(PollFd::from_borrowed_fd(network.poller(), flags));
         await_any(&mut pollers, until - now);
-        watched.into_iter().for_each(Plane::end_watch);
+        if watches {
+            network.end_watch();
+        }
         receivers.for_each(|receiver| receiver.end_sleep());
         pollers.iter().map(|poller| !poller.revents().is_empty()).collect()
     }

@@ -84,15 +84,9 @@ impl Switchboard {
     }
 
     pub(super) fn dial(&mut self, target: Target, address: String, now: Instant) {
-        let Sockets { plane, book, connections, dials, .. } = &mut self.sockets;
+        let Sockets { book, connections, dials, .. } = &mut self.sockets;
         let last_found = book.names.get(&address).filter(|_| !matches!(target, Target::Address(_)));
-        let key = connections.insert(Connection::dial(
-            target.clone(),
-            address.clone(),
-            *plane,
-            book,
-            now,
-        ));
+        let key = connections.insert(Connection::dial(target.clone(), address.clone(), book, now));
         dials.insert(target, key);
         let numeric = address.parse().ok();
         if numeric.is_none() {
@@ -162,7 +156,7 @@ impl Sockets {
         let new = Failures { first: now, last: now, is_logged: false };
         let failures = self.failures.entry(target).or_insert(new);
         failures.last = now;
-        if self.plane == 0 && !failures.is_logged && now - failures.first >= WARNING_DELAY {
+        if !failures.is_logged && now - failures.first >= WARNING_DELAY {
             failures.is_logged = true;
             tracing::warn!(peer = dial.address, "unreachable: {error}");
         }
