@@ -152,6 +152,7 @@ impl Supervisor {
             router.record(event);
         }
         self.agent.set_broken_links(self.links.broken_links());
+        self.agent.set_dropped_frames(self.links.dropped_frames);
     }
 
     pub fn receive_health(&mut self, from: NodeId, message: health::Message, now: Instant) {
@@ -263,11 +264,11 @@ impl Supervisor {
                 }
                 placement::Effect::Members(map) => {
                     router.emit(Effect::Addresses(map.clone()));
-                    self.links
-                        .follow(&map)
-                        .into_iter()
-                        .for_each(|it| router.emit(Effect::Links(it)));
                     router.tell_workers(SupervisorCommand::Members(map));
+                }
+                placement::Effect::Links(map) => {
+                    let order = self.links.follow(&map);
+                    order.into_iter().for_each(|it| router.emit(Effect::Links(it)));
                 }
                 placement::Effect::Route(map) => router.tell_workers(SupervisorCommand::Route(map)),
                 placement::Effect::Run(status) => {

@@ -438,6 +438,7 @@ impl Worker {
             // Its neighbours will not take this node for slow because that fills its link.
             LinkNews::SentBulk => ctx.metrics_sampler.note_bulk_transfer(now),
             LinkNews::Broken { .. }
+            | LinkNews::Dropped(_)
             | LinkNews::OneSided(..)
             | LinkNews::Mended(_)
             | LinkNews::Lost(_) => {

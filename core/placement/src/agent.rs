@@ -240,6 +240,11 @@ impl Agent {
         self.heartbeater.broken_links = peers;
     }
 
+    /// This node has lately dropped so many frames that it was to relay.
+    pub fn set_dropped_frames(&mut self, count: u64) {
+        self.heartbeater.dropped_frames = count;
+    }
+
     /// Takes the latest list from the node's [`SlowNodeDetector`](crate::slow_nodes::SlowNodeDetector).
     pub fn set_slow_nodes(&mut self, slow_nodes: Vec<(NodeId, Slowness)>) {
         if slow_nodes.len() != self.heartbeater.slow_nodes.len() {

@@ -90,6 +90,8 @@ pub enum Effect {
     /// The members, or their addresses, have changed to those of this map, which may never be saved.
     /// It says only where published messages must go, and which node lists keys in cluster mode.
     Members(Arc<ShardMap>),
+    /// Lay out the links by this map, which may never be saved. Other nodes route by theirs at once.
+    Links(Arc<ShardMap>),
     /// Send requests where this map says, until a later one is published. It may never be saved, so no
     /// replica may act on it.
     Route(Arc<ShardMap>),

@@ -38,6 +38,7 @@ pub(crate) struct Heartbeater {
     /// The same is true of a read.
     pub reads_hang: bool,
     pub broken_links: Vec<NodeId>,
+    pub dropped_frames: u64,
     pub disk_usage: Option<Arc<DiskUsage>>,
     pub disk_damaged: bool,
     /// Not durable: the damage may have been a passing fault, and a restart tries each one again.
@@ -85,6 +86,7 @@ impl Heartbeater {
             disk_hangs: false,
             reads_hang: false,
             broken_links: Vec::new(),
+            dropped_frames: 0,
             disk_usage: None,
             disk_damaged: false,
             lost: Vec::new(),
@@ -195,6 +197,7 @@ impl Heartbeater {
             disk_damaged: self.disk_damaged,
             replicas: self.replicas.concat(),
             broken_links: self.broken_links.clone(),
+            dropped_frames: self.dropped_frames,
             lost: self.lost.clone(),
             slow_nodes,
             waits: if waits.clone().any(|it| it != Waits::default()) {

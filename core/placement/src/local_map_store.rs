@@ -257,9 +257,10 @@ impl LocalMapStore {
         if self.record.map.as_ref().is_none_or(|old| old.users != map.users) {
             out.effects.push(Effect::Enforce(Enforced::of(&map)));
         }
-        if self.record.map.as_ref().is_some_and(|old| addresses(old).ne(addresses(&map))) {
+        if self.record.map.as_ref().is_none_or(|old| addresses(old).ne(addresses(&map))) {
             out.effects.push(Effect::Members(map.clone()));
         }
+        out.effects.push(Effect::Links(map.clone()));
         self.record.map = Some(map.clone());
         self.changed(now, out);
         if self.published().is_some_and(|it| it.version < map.version && it.lineage == map.lineage)

@@ -130,6 +130,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
             threads: member.profile.workers,
             release: response.as_ref().map(|(report, _)| report.release.clone()),
             certificate_expires: response.as_ref().and_then(|it| it.0.certificate_expires),
+            dropped_frames: response.as_ref().map_or(0, |it| it.0.dropped_frames),
             role: member.role,
             draining: response.as_ref().is_some_and(|(report, _)| report.draining),
             disk_full: response.as_ref().is_some_and(|(report, _)| report.disk_full),

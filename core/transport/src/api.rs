@@ -53,11 +53,13 @@ pub enum LinkNews {
     },
     /// A link that was broken works again.
     Mended(NodeId),
-    /// The peer of a broken link is no longer heard through others either.
+    /// The peer of a broken link is no longer heard through others either, or is no longer a neighbour.
     Lost(NodeId),
     /// Whether this node fails to dial a peer that has dialled it. Their link then works, but only that peer
     /// could make it again. The transport's owner finds this out, and not the transport.
     OneSided(NodeId, bool),
+    /// How many frames the node has lately been given to relay, and has dropped. Replaces the last.
+    Dropped(u64),
     /// Replaces the last. It is told ten times a second while round trips are late, and for a while after.
     Lateness(Lateness),
     /// Part of a [bulk](tallyport_model::frame::Label::is_bulk) frame has just been written.

@@ -29,6 +29,7 @@ pub struct Layout {
     members: Vec<Member>,
     vertices: HashMap<NodeId, u32>,
     links: Vec<Vec<u32>>,
+    digest: u64,
 }
 
 impl Layout {
@@ -43,7 +44,8 @@ impl Layout {
         let mut members = Vec::from_iter(unique.into_values());
         members.sort_by_key(|it| (it.zone, it.node));
         let vertices = members.iter().map(|it| it.node).zip(0..).collect();
-        let mut layout = Layout { links: vec![Vec::new(); members.len()], members, vertices };
+        let (links, digest) = (vec![Vec::new(); members.len()], digest(&members));
+        let mut layout = Layout { members, vertices, links, digest };
 
         let is_mesh = layout.members.len() <= most;
         let mut cells = BTreeMap::<u16, Vec<u32>>::new();
@@ -80,6 +82,11 @@ impl Layout {
     pub fn neighbours(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         let links = self.vertex(node).map_or(&[][..], |vertex| self.links(vertex));
         links.iter().map(|&vertex| self.node(vertex))
+    }
+
+    /// Layouts with other members, cells or zones have other digests. That of an empty one is zero.
+    pub(crate) fn digest(&self) -> u64 {
+        self.digest
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -122,6 +129,13 @@ impl Layout {
         self.links[one as usize].push(other);
         self.links[other as usize].push(one);
     }
+}
+
+fn digest(members: &[Member]) -> u64 {
+    let words = |it: &Member| [it.node.0, it.cell.map_or(u64::MAX, u64::from), it.zone];
+    let mix =
+        |sum: u64, word: u64| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+    members.iter().flat_map(words).fold(members.len() as u64, mix)
 }
 
 /// A cell's column and row.

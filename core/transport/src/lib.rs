@@ -11,6 +11,7 @@
 //!   A frame visits no node twice, and takes at most [`MAX_HOPS`] hops.
 //! - A link that falls silent is gone round within about 0.1 s, and is dead after about 2 s.
 //! - A node floods the list of its dead links. One that is left in a minority dials outsiders.
+//! - A node that has no layout, or a stale one, floods that too, and no way leads on through it.
 //! - Raft and large transfers take a direct link wherever one works.
 //!
 //! Delivery is best effort. A frame may be lost or overtaken, and the core resends what still
@@ -18,6 +19,7 @@
 
 mod api;
 mod budget;
+mod drops;
 mod echo;
 mod gauge;
 mod lateness;
@@ -31,6 +33,7 @@ mod probation;
 mod queue;
 mod round_trip;
 mod routes;
+mod standing;
 mod transport;
 
 pub use api::{Action, Counts, Dialler, Lateness, LinkNews, Order, Queueing};

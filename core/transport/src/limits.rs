@@ -138,6 +138,10 @@ pub(crate) const MAX_REPORTERS: usize = 16_384;
 pub(crate) const MAX_REPORTED_LINKS: usize = 1024;
 /// For how long after a change of members a node allows for others that have yet to hear of it.
 pub(crate) const MAP_LAG: Duration = Duration::from_secs(30);
+/// A node's layout is stale when it has stood for so long while most of its peers had another.
+pub(crate) const STALE_AFTER: Duration = Duration::from_secs(10);
+/// A dropped frame counts as recent for one or two of these periods.
+pub(crate) const DROPS_PERIOD: Duration = Duration::from_secs(15);
 
 /// With fewer timed links than this, a node has no measure of lateness. A small cluster has too few
 /// links for their remedies to feed an overload.
@@ -171,6 +175,7 @@ pub(crate) const LATENESS_MEMORY: Duration = Duration::from_secs(10);
 // What these limits assume of each other.
 const _: () = {
     assert!(DOUBTING_HOPS <= MAX_HOPS);
+    assert!(STALE_AFTER.as_nanos() < MAP_LAG.as_nanos());
     assert!(WINDOW_BYTES.0 <= WINDOW_BYTES.1);
     assert!(LONGEST_RAFT_GAP.as_nanos() <= LONGEST_GAP.as_nanos());
     assert!(PROGRESS_GAP.as_nanos() < DOUBT.as_nanos());

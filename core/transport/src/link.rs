@@ -27,6 +27,9 @@ struct Connection {
     echo: Echo,
     /// How much of the news it has been told, and from when more is worth a packet.
     told: (u64, Instant),
+    /// The digests of the layouts that it has been told of, and that its peer has. Zero is none.
+    told_digest: u64,
+    peer_digest: u64,
     pieces: Reassembly,
     /// Until then it does not give way to a connection that the higher ID has made.
     is_preferred_until: Instant,
@@ -58,7 +61,7 @@ pub(crate) struct Link {
     pub is_refused: bool,
     /// When its peer was first heard through another node since it last answered and was trusted, and through which.
     pub heard_around: Option<(Instant, NodeId)>,
-    /// The workers have been told that it is broken.
+    /// Its peer has been heard only through others for long enough to call it broken.
     pub is_broken: bool,
     /// It was in doubt at the last chores.
     pub was_doubted: bool,
@@ -192,6 +195,8 @@ impl Link {
         self.state = State::Open(Connection {
             echo: Echo::new(wins_ties),
             told: (0, Instant(0)),
+            told_digest: 0,
+            peer_digest: 0,
             pieces: Reassembly::new(pieces),
             is_preferred_until: if is_preferred { now + CROSSED_DIALS } else { now },
             peer_condition: Condition::default(),
@@ -263,7 +268,7 @@ impl Link {
     pub fn write(
         &mut self,
         packet: &mut Vec<u8>,
-        news: &News,
+        (news, digest): (&News, u64),
         condition: Condition,
         now: Instant,
     ) -> bool {
@@ -271,7 +276,7 @@ impl Link {
         // mutant: grid_both_ends_report
         let is_bridge = self.is_bridge || self.announced_until.is_some();
         let (is_kept, is_shunned) = (self.is_kept(), !self.probation.is_served(now));
-        let State::Open(Connection { echo, told, .. }) = &mut self.state else {
+        let State::Open(Connection { echo, told, told_digest, .. }) = &mut self.state else {
             unreachable!("only an open link is ever due")
         };
         Head::reserve(packet);
@@ -281,6 +286,9 @@ impl Link {
         }
         if told.0 < news.latest() {
             *told = (news.tell(told.0, packet), now + NEWS_GAP);
+        }
+        if mem::replace(told_digest, digest) != digest {
+            Item::Digest.write(None, &digest.to_le_bytes(), packet);
         }
         if self.queue.bytes() > 0 {
             self.used_at = now;
@@ -332,6 +340,17 @@ impl Link {
     pub fn pieces(&mut self) -> &mut Reassembly {
         let State::Open(connection) = &mut self.state else { unreachable!("its head was read") };
         &mut connection.pieces
+    }
+
+    pub fn note_digest(&mut self, digest: u64) {
+        if let State::Open(connection) = &mut self.state {
+            connection.peer_digest = digest;
+        }
+    }
+
+    /// The digest of its peer's layout, if that has one.
+    pub fn peer_digest(&self) -> Option<u64> {
+        self.connection().map(|it| it.peer_digest).filter(|&digest| digest != 0)
     }
 
     pub fn note_use(&mut self, now: Instant) {

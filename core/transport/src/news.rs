@@ -2,7 +2,8 @@
 //! node it hears.
 //!
 //! ```text
-//! report   node: u64 | version: u64 | run: u64 | dead links: u16 | their peers | the peers of extra links
+//! report   node: u64 | version: u64 | run: u64 | withdrawn: u8 | dead links: u16 | their peers |
+//!          the peers of extra links
 //! ```
 //!
 //! Each node keeps the latest report of every other, and passes on those that are new to it. A new
@@ -25,6 +26,8 @@ pub(crate) struct Report<'a> {
     /// Two runs of a node may use one version. Their lists then decide, so that all nodes agree.
     version: u64,
     run: u64,
+    /// It has no layout, or a stale one, so it may know no way beyond its own peers.
+    pub is_withdrawn: bool,
     dead: &'a [Peer],
     extra: &'a [Peer],
 }
@@ -34,11 +37,12 @@ impl Report<'_> {
         let node = NodeId(u64::from_le_bytes(take(&mut bytes)?));
         let version = u64::from_le_bytes(take(&mut bytes)?);
         let run = u64::from_le_bytes(take(&mut bytes)?);
+        let is_withdrawn = take(&mut bytes)? != [0];
         let count = u16::from_le_bytes(take(&mut bytes)?);
         let (peers, rest) = bytes.as_chunks();
         match peers.split_at_checked(count.into()) {
             Some((dead, extra)) if rest.is_empty() && peers.len() <= 2 * MAX_REPORTED_LINKS => {
-                Ok((node, Report { version, run, dead, extra }))
+                Ok((node, Report { version, run, is_withdrawn, dead, extra }))
             }
             _ => Err(Malformed::new("a report of links has the wrong length")),
         }
@@ -99,6 +103,7 @@ impl News {
     pub fn report(
         &mut self,
         (node, run): (NodeId, u64),
+        is_withdrawn: bool,
         [dead, extra]: [Vec<NodeId>; 2],
         may_report: impl FnOnce() -> bool,
     ) {
@@ -106,13 +111,21 @@ impl News {
             Vec::from_iter(peers.iter().take(MAX_REPORTED_LINKS).map(|it| it.0.to_le_bytes()))
         };
         let (dead, extra, last) = (encode(dead), encode(extra), self.of(node));
+        let has_changed =
+            last.is_withdrawn != is_withdrawn || last.dead != dead || last.extra != extra;
         // mutant: grid_floods_runs
-        if (last.run != run || last.dead != dead || last.extra != extra) && may_report() {
+        if (last.run != run || has_changed) && may_report() {
             // So a later run's first report outbids all of an earlier one's.
             let version = last.version.saturating_add(1).max(run << 32);
             let head = [node.0, version, run].map(u64::to_le_bytes);
             let count = (dead.len() as u16).to_le_bytes();
-            let parts = [head.as_flattened(), &count, dead.as_flattened(), extra.as_flattened()];
+            let parts = [
+                head.as_flattened(),
+                &[is_withdrawn.into()],
+                &count,
+                dead.as_flattened(),
+                extra.as_flattened(),
+            ];
             self.learn(&parts.concat()).expect("a node's own report is sound");
         }
     }

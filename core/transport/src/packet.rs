@@ -100,11 +100,20 @@ pub(crate) enum Item {
     Padding,
     /// The pieces so far are of a frame that has been given up.
     Abandon,
+    /// The digest of its sender's layout.
+    Digest,
 }
 
 impl Item {
-    const ALL: [Item; 6] =
-        [Item::Frame, Item::Piece, Item::LastPiece, Item::Report, Item::Padding, Item::Abandon];
+    const ALL: [Item; 7] = [
+        Item::Frame,
+        Item::Piece,
+        Item::LastPiece,
+        Item::Report,
+        Item::Padding,
+        Item::Abandon,
+        Item::Digest,
+    ];
 
     /// Appends an item, whose body is the trail, if it has one, and then `rest`.
     #[inline]

@@ -79,20 +79,34 @@ impl Search<'_> {
             members[vertex as usize] = Way { hops: 1, crossings, first };
             found.extend((first != 0).then_some(vertex));
         }
-        let mut searched = 0;
-        while let Some(&relay) = found.get(searched)
-            && members[relay as usize].hops < MAX_HOPS
-        {
-            searched += 1;
+        let (mut searched, mut withdrawn) = (0, Vec::new());
+        loop {
+            // A withdrawn node is the last relay, and only for those whom no other way reaches.
+            let (relay, is_last) = match found.get(searched) {
+                Some(&relay) if members[relay as usize].hops < MAX_HOPS => (relay, false),
+                _ => match withdrawn.pop() {
+                    Some(relay) => (relay, true),
+                    None => break,
+                },
+            };
+            searched += usize::from(!is_last);
             if avoided.contains(&layout.node(relay)) {
                 continue;
             }
             let (way, report) = (members[relay as usize], news.of(layout.node(relay)));
+            // mutant: grid_passes_withdrawn_relays
+            if report.is_withdrawn && !is_last {
+                withdrawn.insert(0, relay);
+                continue;
+            }
             let onward = Way { hops: way.hops + 1, ..way };
             let mut reach = |vertex: u32| {
                 let crossings = way.crossings + u8::from(layout.zone(vertex) != layout.zone(relay));
-                if members[vertex as usize].merge(Way { crossings, ..onward }) {
+                let known = &mut members[vertex as usize];
+                if !is_last && known.merge(Way { crossings, ..onward }) {
                     found.push(vertex);
+                } else if is_last && known.hops == Way::NONE.hops {
+                    *known = Way { crossings, ..onward };
                 }
             };
             for &vertex in layout.links(relay) {
@@ -104,6 +118,7 @@ impl Search<'_> {
             for peer in report.extra().filter(|_| uses_extra_links) {
                 match layout.vertex(peer) {
                     Some(vertex) => reach(vertex),
+                    None if is_last => _ = strangers.entry(peer).or_insert(onward),
                     None => _ = strangers.entry(peer).or_insert(Way::NONE).merge(onward),
                 }
             }

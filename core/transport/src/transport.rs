@@ -14,6 +14,7 @@ use tallyport_model::{
 
 use crate::{
     api::{Action, Counts, Dialler, LinkNews, Order},
+    drops::Drops,
     echo::Pace,
     lateness::LatenessMeter,
     layout::Layout,
@@ -23,6 +24,7 @@ use crate::{
     news::News,
     packet::Condition,
     routes::Routes,
+    standing::Standing,
 };
 
 struct KnownRoutes {
@@ -41,12 +43,15 @@ pub struct Transport {
     run: u64,
     settings: Settings,
     layout: Arc<Layout>,
+    standing: Standing,
     links: Links,
     news: News,
     /// They are found when they are next needed.
     routes: Option<KnownRoutes>,
     /// The members that no way reached when the workers were last told.
     unreached: HashSet<NodeId>,
+    /// The peers whose links the workers take to be broken.
+    told_broken: Vec<NodeId>,
     is_weak: bool,
     pace: Pace,
     lateness: LatenessMeter,
@@ -58,6 +63,7 @@ pub struct Transport {
     deliveries: Vec<(Frame, u8)>,
     untold: Vec<LinkNews>,
     counts: Counts,
+    drops: Drops,
     pool: FramePool,
     /// A buffer that is kept between calls.
     packet: Vec<u8>,
@@ -71,10 +77,12 @@ impl Transport {
             run,
             settings,
             layout: Arc::new(Layout::new([])),
+            standing: Standing::default(),
             links: Links::default(),
             news: News::default(),
             routes: None,
             unreached: HashSet::default(),
+            told_broken: Vec::new(),
             is_weak: false,
             pace: Pace {
                 usual_nanos: limits::FIRST_ROUND_TRIP.as_nanos() as u64,
@@ -89,6 +97,7 @@ impl Transport {
             deliveries: Vec::new(),
             untold: Vec::new(),
             counts: Counts::default(),
+            drops: Drops::default(),
             pool: FramePool::default(),
             packet: Vec::new(),
         }
@@ -158,7 +167,7 @@ impl Transport {
         }
         self.untold.drain(..).for_each(|news| act(Action::Tell(news)));
         let condition = Condition { is_weak: self.is_weak, lateness_ms: self.lateness.own_ms };
-        let Transport { links, news, pace, packet, counts, .. } = self;
+        let Transport { layout, links, news, pace, packet, counts, .. } = self;
         let next = links.serve_due(now, |peer, link| {
             let packets = counts.packets;
             loop {
@@ -166,7 +175,7 @@ impl Transport {
                 if due > now {
                     return (due, counts.packets > packets);
                 }
-                let asks = link.write(packet, news, condition, now);
+                let asks = link.write(packet, (news, layout.digest()), condition, now);
                 counts.packets += 1;
                 counts.bare_answers += u64::from(!asks);
                 counts.bytes += packet.len() as u64;
@@ -214,6 +223,7 @@ impl Transport {
     /// its former links for a while, and reports its links to new members.
     fn set_layout(&mut self, layout: Arc<Layout>, now: Instant) {
         let old = mem::replace(&mut self.layout, layout);
+        self.standing = Standing::default();
         let neighbours = Vec::from_iter(self.layout.neighbours(self.node));
         for &peer in &neighbours {
             self.links.get_or_insert(peer, || Link::new(true, now));

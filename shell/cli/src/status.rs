@@ -111,6 +111,10 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
     for [one, other] in status.broken_links.iter().take(LIST_ALL_UP_TO) {
         writeln!(out, "link     {one} - {other} is BROKEN, and relayed through another node")?;
     }
+    for node in nodes.iter().filter(|node| node.dropped_frames > 0).take(LIST_ALL_UP_TO) {
+        let (addr, count) = (&node.addr, node.dropped_frames);
+        writeln!(out, "relay    {addr} has lately dropped {count} of other nodes' frames")?;
+    }
     if status.replication_factor != usize::from(DEFAULT_REPLICAS) {
         writeln!(out, "replicas {} of each shard", status.replication_factor)?;
     }

@@ -455,6 +455,8 @@ pub struct NodeReport {
     pub lost: Vec<(GroupId, ReplicaId)>,
     /// The peers that are up, but that this node reaches only through a relay.
     pub broken_links: Vec<NodeId>,
+    /// How many frames it has lately been given to relay, and has dropped.
+    pub dropped_frames: u64,
     /// This node if it is slow, and those of its neighbours that it thinks slow.
     pub slow_nodes: Vec<(NodeId, Slowness)>,
     /// How long each worker's work waits. It is empty if none of them has any.

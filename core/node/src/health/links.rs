@@ -15,12 +15,14 @@ pub(crate) struct LinkKeeper {
     members: Vec<Member>,
     broken: BTreeSet<NodeId>,
     one_sided: BTreeSet<NodeId>,
+    /// See [`LinkNews::Dropped`].
+    pub dropped_frames: u64,
 }
 
 impl LinkKeeper {
     pub fn new(forced_cells: Option<u16>) -> LinkKeeper {
         let (map, members, broken, one_sided) = Default::default();
-        LinkKeeper { forced_cells, map, members, broken, one_sided }
+        LinkKeeper { forced_cells, map, members, broken, one_sided, dropped_frames: 0 }
     }
 
     /// Returns an order if the map changes the layout. A map may be saved after a later one has been heard of.
@@ -56,6 +58,10 @@ impl LinkKeeper {
             }
             LinkNews::OneSided(peer, is_so) => {
                 _ = if is_so { self.one_sided.insert(peer) } else { self.one_sided.remove(&peer) };
+                None
+            }
+            LinkNews::Dropped(count) => {
+                self.dropped_frames = count;
                 None
             }
             LinkNews::Exited(_) | LinkNews::Lateness(_) | LinkNews::SentBulk => None,

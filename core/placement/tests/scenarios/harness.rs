@@ -297,7 +297,7 @@ impl Harness {
         let effects: Vec<_> = self.nodes[index].agent.as_mut().unwrap().effects().collect();
         for effect in effects {
             match effect {
-                Effect::Enforce(_) | Effect::Members(_) | Effect::Route(_) => {}
+                Effect::Enforce(_) | Effect::Links(_) | Effect::Members(_) | Effect::Route(_) => {}
                 Effect::Send { to, message } => {
                     let receiver = self.by_id.get(&to).filter(|&&at| self.nodes[at].disk.id == to);
                     self.transmit(index, receiver.copied(), message);

@@ -17,8 +17,7 @@ impl Transport {
     #[inline(never)]
     pub(super) fn do_chores(&mut self, now: Instant, act: &mut dyn FnMut(Action)) {
         self.close_links(now, act);
-        let lists = [self.dead_links().collect(), self.links.peers(Link::is_extra)];
-        self.news.report((self.node, self.run), lists, || self.reports.try_take(now));
+        self.report(now);
         self.routes.take_if(|it| it.heeded < self.news.latest());
         self.find_routes();
         if self.layout.contains(self.node) {
@@ -27,10 +26,20 @@ impl Transport {
         }
         self.dial_links(now, act);
         self.tend_queues(now);
-        self.tell_of_broken_links(now);
+        self.judge_links(now);
+        self.tell_of_broken_links();
+        self.untold.extend(self.drops.news(now).map(LinkNews::Dropped));
         self.measure(now);
         // They fall on multiples of their gap, and so share a wake-up with Raft's ticks.
         self.chores_at = Instant(now.0 - now.0 % CHORES_GAP.as_nanos() as u64) + CHORES_GAP;
+    }
+
+    fn report(&mut self, now: Instant) {
+        let digests = self.links.iter().filter_map(|it| it.1.peer_digest());
+        let is_stale = self.standing.is_stale(self.layout.digest(), digests, now);
+        let is_withdrawn = is_stale || !self.layout.contains(self.node);
+        let lists = [self.dead_links().collect(), self.links.peers(Link::is_extra)];
+        self.news.report((self.node, self.run), is_withdrawn, lists, || self.reports.try_take(now));
     }
 
     fn close_links(&mut self, now: Instant, act: &mut dyn FnMut(Action)) {
@@ -81,7 +90,7 @@ impl Transport {
         self.untold.extend(has_sent_bulk.then_some(LinkNews::SentBulk));
     }
 
-    fn tell_of_broken_links(&mut self, now: Instant) {
+    fn judge_links(&mut self, now: Instant) {
         for peer in self.links.peers(|link| link.is_broken || link.heard_around.is_some()) {
             let is_reached = self.reaches(peer);
             let Some(link) = self.links.get_mut(peer) else { continue };
@@ -90,20 +99,27 @@ impl Transport {
             if !is_reached {
                 link.probation = Probation::default();
             }
-            let has_mended = link.heard_around.is_none();
-            if has_mended || !is_reached || !link.is_fixed {
-                link.heard_around = None;
-                if mem::take(&mut link.is_broken) {
-                    coverage::reached("links: a link is no longer relayed round");
-                    let news = if has_mended { LinkNews::Mended } else { LinkNews::Lost };
-                    self.untold.push(news(peer));
-                }
-            } else if let Some(relay) = link.lasting_relay(&self.pace, now)
-                && !mem::replace(&mut link.is_broken, true)
-            {
-                coverage::reached("links: a relay is adopted");
-                self.untold.push(LinkNews::Broken { peer, relay });
+            if link.heard_around.is_none() || !is_reached || !link.is_fixed {
+                (link.heard_around, link.is_broken) = (None, false);
+            } else {
+                link.is_broken |= link.lasting_relay(&self.pace, now).is_some();
             }
+        }
+    }
+
+    /// Tells the workers how the links now differ from what they believe, so a link that is gone is not broken.
+    fn tell_of_broken_links(&mut self) {
+        let told = mem::replace(&mut self.told_broken, self.links.peers(|link| link.is_broken));
+        for &peer in told.iter().filter(|peer| !self.told_broken.contains(peer)) {
+            coverage::reached("links: a link is no longer relayed round");
+            let link = self.links.get(peer);
+            let works = link.is_some_and(|link| link.is_trusted() && !link.was_doubted);
+            self.untold.push(if works { LinkNews::Mended(peer) } else { LinkNews::Lost(peer) });
+        }
+        for &peer in self.told_broken.iter().filter(|peer| !told.contains(peer)) {
+            coverage::reached("links: a relay is adopted");
+            let relay = self.links[peer].heard_around.map(|it| it.1);
+            self.untold.extend(relay.map(|relay| LinkNews::Broken { peer, relay }));
         }
     }
 

@@ -45,7 +45,7 @@ impl Transport {
         let onward = trail.through(self.node);
         let way = onward.and_then(|trail| Some((self.next_link(&label, &trail, now)?, trail)));
         let Some((place, trail)) = way else {
-            self.counts.unroutable += 1;
+            self.note_unroutable(true);
             return Ok(());
         };
         if !self.links.queue_at(place).copy((&label, &trail), &frame, &self.settings.queues, now) {
@@ -85,7 +85,7 @@ impl Transport {
 
     #[inline]
     fn enqueue(&mut self, place: Option<usize>, Parcel { frame, trail }: Parcel, now: Instant) {
-        let Some(place) = place else { return self.counts.unroutable += 1 };
+        let Some(place) = place else { return self.note_unroutable(!trail.is_empty()) };
         let queue = self.links.queue_at(place);
         match queue.copy((&frame.label(), &trail), frame.as_bytes(), &self.settings.queues, now) {
             true => self.pool.put(frame),
@@ -95,8 +95,20 @@ impl Transport {
 
     #[cold]
     fn push(&mut self, place: usize, parcel: Parcel, now: Instant) {
+        let is_relayed = !parcel.trail.is_empty();
         let is_whole = self.links.queue_at(place).push(parcel, &self.settings, &mut self.pool, now);
         self.counts.refused += u64::from(!is_whole);
+        if is_relayed && !is_whole {
+            self.drops.note();
+        }
+    }
+
+    #[cold]
+    fn note_unroutable(&mut self, is_relayed: bool) {
+        self.counts.unroutable += 1;
+        if is_relayed {
+            self.drops.note();
+        }
     }
 
     /// Has the link to `peer` dialled and kept for a while, and returns its place.

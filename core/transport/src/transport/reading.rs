@@ -8,7 +8,7 @@ use super::Transport;
 use crate::{
     budget::Reassembly,
     link::Link,
-    packet::{Item, Trail},
+    packet::{Item, Trail, take},
 };
 
 impl Transport {
@@ -54,7 +54,7 @@ impl Transport {
         let mut is_used = false;
         while !items.is_empty() {
             let (item, mut body) = Item::take(&mut items)?;
-            is_used |= !matches!(item, Item::Report | Item::Padding);
+            is_used |= !matches!(item, Item::Report | Item::Padding | Item::Digest);
             let (trail, frame) = match item {
                 Item::Frame => (Trail::take(&mut body)?, Cow::Borrowed(body)),
                 _ => match self.read_rare_item(peer, item, body, now)? {
@@ -92,6 +92,9 @@ impl Transport {
                     self.links.touch_all();
                     self.note_sign_of_life(reporter, peer, now);
                 }
+            }
+            Item::Digest => {
+                self.link_being_read(peer).note_digest(u64::from_le_bytes(take(&mut body)?))
             }
             Item::Frame | Item::Padding => {}
         }

@@ -177,7 +177,7 @@ fn no_damage_to_a_packet_causes_a_panic_and_a_refused_one_ends_its_link() {
         peers.into_iter().for_each(|peer| assert!(transport.link_up(id(peer), Dialler::Here, now)));
         transport
     };
-    // It has a report, a frame to deliver, one to relay, and the last piece of a large one.
+    // It has a report, a digest, a frame to deliver, one to relay, and the last piece of a large one.
     let (mut sender, mut whole) = (connected(0, [1, 1]), Vec::new());
     [2, 3].into_iter().for_each(|peer| sender.link_down(id(peer), now));
     for (to, bytes) in [(1, 0), (2, 0), (1, 100)] {
@@ -199,7 +199,7 @@ fn no_damage_to_a_packet_causes_a_panic_and_a_refused_one_ends_its_link() {
     };
     assert_eq!(delivered(&whole), Some(2));
     let sound_prefixes = (0..whole.len()).filter_map(|end| delivered(&whole[..end]));
-    assert_eq!(Vec::from_iter(sound_prefixes), [0, 0, 1, 1]);
+    assert_eq!(Vec::from_iter(sound_prefixes), [0, 0, 0, 1, 1]);
     for (at, byte) in (0..whole.len()).flat_map(|at| [0, 1, 2, 3, 8, 0xff].map(|it| (at, it))) {
         let mut damaged = whole.clone();
         damaged[at] = byte;

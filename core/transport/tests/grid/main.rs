@@ -8,5 +8,6 @@ mod lossy;
 mod network;
 mod news;
 mod pages;
+mod relays;
 mod three_nodes;
 mod traffic;

@@ -58,6 +58,7 @@ pub struct Network {
     /// When a worker last came by.
     visited_at: AtomicU64,
     relayed: AtomicU64,
+    dropped: AtomicU64,
 }
 
 struct Held {
@@ -134,7 +135,7 @@ impl Network {
         )?;
         let (post, mailbags) = (Post::default(), Mailbags::new(mailboxes));
         let held = Held { switchboard, post, mailbags, node: book.node, read_at: Instant(0) };
-        let (due, watched_until, visited_at, relayed) = Default::default();
+        let (due, watched_until, visited_at, relayed, dropped) = Default::default();
         Ok(Network {
             held: held.into(),
             inbox,
@@ -144,6 +145,7 @@ impl Network {
             watched_until,
             visited_at,
             relayed,
+            dropped,
         })
     }
 
@@ -163,6 +165,11 @@ impl Network {
     /// How many messages this node has passed on for others.
     pub fn relayed(&self) -> u64 {
         self.relayed.load(SeqCst)
+    }
+
+    /// How many frames, its own or others', it has dropped for want of a way or of room in a queue.
+    pub fn dropped(&self) -> u64 {
+        self.dropped.load(SeqCst)
     }
 
     /// Closes every connection, once the workers have ended. Their last frames may still await their links' turns.
@@ -271,7 +278,9 @@ impl Network {
         if writes {
             self.take_post(switchboard, post, now);
             self.due.store(switchboard.write(now, &mut out).0, SeqCst);
-            self.relayed.store(switchboard.transport.counts().relayed, SeqCst);
+            let counts = switchboard.transport.counts();
+            self.relayed.store(counts.relayed, SeqCst);
+            self.dropped.store(counts.unroutable + counts.refused, SeqCst);
         }
         mailbags.send();
     }

@@ -58,6 +58,7 @@ pub fn node_metrics(
         ("Shards", "total_lookups", sum(|metrics| metrics.lookups)),
         ("Shards", "total_elections_won", sum(|metrics| metrics.counters.elections_won)),
         ("Stats", "total_messages_relayed", node.network.relayed()),
+        ("Stats", "total_frames_dropped", node.network.dropped()),
         ("Stats", "total_reads", sum(|metrics| metrics.counters.answers.snapshots)),
         ("Stats", "total_values_read", sum(|metrics| metrics.counters.answers.values_read)),
         ("Stats", "total_committed", sum(|metrics| metrics.counters.answers.committed)),

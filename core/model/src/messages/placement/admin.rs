@@ -309,6 +309,9 @@ pub struct NodeStatus {
     /// In how many seconds its disk will be full, if it goes on filling as it has lately.
     #[serde(default)]
     pub disk_full_in_seconds: Option<u64>,
+    /// How many frames it was given to relay in about the last half minute, and has dropped.
+    #[serde(default)]
+    pub dropped_frames: u64,
 }
 
 /// How many shards are in each condition.

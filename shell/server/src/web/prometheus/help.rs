@@ -54,6 +54,7 @@ pub fn help(name: &str) -> &'static str {
         "messages_relayed" => {
             "Messages forwarded between two nodes that have no working link of their own."
         }
+        "frames_dropped" => "Frames for other nodes that had no way on, or no room in a queue.",
         "reads" => "Snapshots that were read for this node's clients.",
         "values_read" => "The keys and fields that were read for this node's clients.",
         "committed" => "Final replies that a write has committed, resends included.",
