@@ -63,6 +63,8 @@ pub(crate) struct Link {
     pub heard_around: Option<(Instant, NodeId)>,
     /// Its peer has been heard only through others for long enough to call it broken.
     pub is_broken: bool,
+    /// No way has reached its peer at some time since it was last trusted, so it has not failed alone.
+    pub shares_outage: bool,
     /// It was in doubt at the last chores.
     pub was_doubted: bool,
     doubted_at: Instant,
@@ -90,6 +92,7 @@ impl Link {
             is_refused: false,
             heard_around: None,
             is_broken: false,
+            shares_outage: false,
             was_doubted: false,
             doubted_at: NEVER,
             mended_until: Instant(0),
@@ -281,7 +284,7 @@ impl Link {
         };
         Head::reserve(packet);
         // mutant: grid_pads_first_packet
-        if !self.is_trusted && echo.is_unwritten() {
+        if !self.is_trusted && echo.is_unwritten() && !self.shares_outage {
             Item::Padding.write(None, &[0; PADDING_BYTES], packet);
         }
         if told.0 < news.latest() {
@@ -327,6 +330,7 @@ impl Link {
                 self.mended_until = now + OUTAGE_MEMORY;
             }
             self.is_trusted = self.probation.is_served(now) && !head.is_shunned;
+            self.shares_outage = false;
             self.redial.1 = REDIAL_GAP.0;
             self.heard_around.take_if(|_| self.is_trusted);
         }

@@ -91,6 +91,9 @@ impl Transport {
     }
 
     fn judge_links(&mut self, now: Instant) {
+        for peer in self.links.peers(|link| link.is_fixed && !link.is_trusted() && !link.shares_outage) {
+            self.link(peer, now).shares_outage = !self.reaches(peer);
+        }
         for peer in self.links.peers(|link| link.is_broken || link.heard_around.is_some()) {
             let is_reached = self.reaches(peer);
             let Some(link) = self.links.get_mut(peer) else { continue };
