@@ -19,6 +19,7 @@
 
 mod api;
 mod budget;
+mod debt;
 mod drops;
 mod echo;
 mod gauge;

@@ -7,7 +7,7 @@ use tallyport_model::{
     transport::{QueueLimits, TokenBucket},
 };
 
-use crate::budget::Budget;
+use crate::{budget::Budget, debt::Debt};
 
 /// What a node's owner may choose.
 #[derive(Debug, Clone)]
@@ -122,6 +122,9 @@ pub(crate) const SMALL_ALLOWANCE_BYTES: usize = 4 * PACKET_BYTES;
 pub(crate) const WINDOW_DELAY: Duration = Duration::from_millis(50);
 /// A dead link must carry this much, which fills a jumbo frame, before it is trusted again.
 pub(crate) const PADDING_BYTES: usize = 9216;
+/// A node whose padded connections keep failing waits before it dials more, at this cost for each.
+pub(crate) const FAILED_PADDING: (Debt, Duration) =
+    (Debt::new(Duration::from_secs(2), Duration::from_secs(4)), Duration::from_secs(1));
 /// A page of history is larger than this only if it has a large transaction.
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Every request has been answered this long after it began, so nobody awaits its pages any more.
@@ -129,6 +132,9 @@ pub(crate) const PAGE_LIFETIME: Duration = Duration::from_secs(3);
 
 /// The reports that a node makes of its own links.
 pub(crate) const REPORTS: TokenBucket = TokenBucket::new(3, Duration::from_millis(500));
+/// Every link carries every report, so a run of long ones is slower still, at this cost for each dead link.
+pub(crate) const LONG_REPORTS: (Debt, Duration) =
+    (Debt::new(Duration::from_secs(12), Duration::from_secs(3)), Duration::from_millis(250));
 /// News alone makes a link write at most this often.
 pub(crate) const NEWS_GAP: Duration = Duration::from_millis(50);
 /// How long the news that an extra link has been given up may take to reach every node.

@@ -112,6 +112,15 @@ impl Link {
         matches!(self.state, State::Closed)
     }
 
+    pub fn is_open(&self) -> bool {
+        self.connection().is_some()
+    }
+
+    /// Whether a connection must show that it carries large packets.
+    pub fn needs_padding(&self) -> bool {
+        !self.is_trusted && !self.shares_outage
+    }
+
     /// Whether other nodes must be told of it to know that it is there.
     pub fn is_extra(&self) -> bool {
         let peer_bridges = self.connection().is_some_and(|it| it.peer_bridges);
@@ -279,12 +288,13 @@ impl Link {
         // mutant: grid_both_ends_report
         let is_bridge = self.is_bridge || self.announced_until.is_some();
         let (is_kept, is_shunned) = (self.is_kept(), !self.probation.is_served(now));
+        let needs_padding = self.needs_padding();
         let State::Open(Connection { echo, told, told_digest, .. }) = &mut self.state else {
             unreachable!("only an open link is ever due")
         };
         Head::reserve(packet);
         // mutant: grid_pads_first_packet
-        if !self.is_trusted && echo.is_unwritten() && !self.shares_outage {
+        if needs_padding && echo.is_unwritten() {
             Item::Padding.write(None, &[0; PADDING_BYTES], packet);
         }
         if told.0 < news.latest() {

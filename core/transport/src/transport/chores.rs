@@ -7,7 +7,7 @@ use tallyport_model::{HashSet, Instant, coverage};
 use super::Transport;
 use crate::{
     api::{Action, LinkNews},
-    limits::{CHORES_GAP, NEWS_LAG},
+    limits::{CHORES_GAP, LONG_REPORTS, NEWS_LAG},
     link::Link,
     probation::Probation,
     routes::Search,
@@ -38,8 +38,15 @@ impl Transport {
         let digests = self.links.iter().filter_map(|it| it.1.peer_digest());
         let is_stale = self.standing.is_stale(self.layout.digest(), digests, now);
         let is_withdrawn = is_stale || !self.layout.contains(self.node);
-        let lists = [self.dead_links().collect(), self.links.peers(Link::is_extra)];
-        self.news.report((self.node, self.run), is_withdrawn, lists, || self.reports.try_take(now));
+        let lists: [Vec<_>; 2] = [self.dead_links().collect(), self.links.peers(Link::is_extra)];
+        let cost = LONG_REPORTS.1 * lists[0].len() as u32;
+        self.news.report((self.node, self.run), is_withdrawn, lists, || {
+            let may_report = !self.long_reports.must_wait(now) && self.reports.try_take(now);
+            if may_report {
+                self.long_reports.charge(cost, now);
+            }
+            may_report
+        });
     }
 
     fn close_links(&mut self, now: Instant, act: &mut dyn FnMut(Action)) {
@@ -65,6 +72,11 @@ impl Transport {
     fn dial_links(&mut self, now: Instant, act: &mut dyn FnMut(Action)) {
         for peer in self.links.peers(|it| it.is_closed() && (it.is_kept() || now < it.wanted_until))
         {
+            // Its peer is reached by another way meanwhile.
+            let link = &self.links[peer];
+            if link.is_fixed && link.needs_padding() && self.failed_padding.must_wait(now) {
+                continue;
+            }
             let must_dial = self.links[peer].is_kept() || self.is_off_grid(peer);
             // If all who had something for a silent node dialled it, it could never catch up.
             // mutant: grid_spares_silent_strangers
@@ -91,7 +103,9 @@ impl Transport {
     }
 
     fn judge_links(&mut self, now: Instant) {
-        for peer in self.links.peers(|link| link.is_fixed && !link.is_trusted() && !link.shares_outage) {
+        for peer in
+            self.links.peers(|link| link.is_fixed && !link.is_trusted() && !link.shares_outage)
+        {
             self.link(peer, now).shares_outage = !self.reaches(peer);
         }
         for peer in self.links.peers(|link| link.is_broken || link.heard_around.is_some()) {

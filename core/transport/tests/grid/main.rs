@@ -9,5 +9,6 @@ mod network;
 mod news;
 mod pages;
 mod relays;
+mod storms;
 mod three_nodes;
 mod traffic;
