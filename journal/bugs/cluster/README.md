@@ -16,6 +16,7 @@
 | [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
 | [late-snapshot-lost](late-snapshot-lost.md) | This bug is open: a move for balance waits for snapshots for 30 seconds in all, so one that begins near the end of that time is lost. |
 | [many-broken-links](many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
+| [mended-link-stays-listed](mended-link-stays-listed.md) | A link that left the layout while it was broken was listed until both of its ends restarted. |
 | [metrics-ignore-accept](metrics-ignore-accept.md) | `/metrics` was in OpenMetrics even for a scraper that accepted only the older format. |
 | [misread-settings](misread-settings.md) | `Rack1` and `rack1` were two zones, which put a majority of some shards in one rack, and `5M` was five months. |
 | [no-replica-is-down](no-replica-is-down.md) | `status` could say that no replica was down, and stop advising to bring one back, while the only node with the last commits was down. |
@@ -23,6 +24,7 @@
 | [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
 | [ready-after-newcomer-restarts](ready-after-newcomer-restarts.md) | A node knew that it was a newcomer only for one run, and it now keeps a file until it has been ready. |
+| [relay-without-layout](relay-without-layout.md) | A newcomer whose disk hung was chosen as a relay and dropped what it was given, so other nodes refused writes to healthy shards. |
 | [removed-node-stays](removed-node-stays.md) | This bug is open: a node that is decommissioned while its reads hang never exits, even on SIGTERM. |
 | [search-waits-its-turn](search-waits-its-turn.md) | This bug is open: among more than 128 nodes, a broken link between two that share no shard can take over 5 seconds to relay around. |
 | [split-holds-up-splits](split-holds-up-splits.md) | This bug is open: splits end in order, so one whose nodes are down keeps healthy shards from splitting. |
@@ -34,8 +36,10 @@
 | [shrinks-onto-hung-disks](shrinks-onto-hung-disks.md) | A leader changed its voters on the word of followers that had had nothing to log, and they must now have logged its last step. |
 | [slow-disk-bursts](slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [slow-node-gives-way](slow-node-gives-way.md) | A fix for too many slow nodes kept a second slow node from being found in a cluster that had grown, so it was undone. |
+| [stale-planes](stale-planes.md) | After nodes came back with more than six threads, one restart or broken link made healthy shards unavailable with no end. |
 | [stalled-disk-freezes-routes](stalled-disk-freezes-routes.md) | A node that could not save a shard map routed by an old one, and it now routes by the newest. |
 | [stalled-newcomer-blocks-repair](stalled-newcomer-blocks-repair.md) | The planner never gave up a learner whose disk hung, and a node now tells it of that. |
+| [storm-of-reports](storm-of-reports.md) | After a cut of three seconds, idle nodes filled a switch of 10 Mbit/s for good with their remedies for dead links. |
 | [unreading-newcomer-blocks-repair](unreading-newcomer-blocks-repair.md) | A node told the planner only of writes that hung, and it now probes its disk's reads too. |
 | [starved-read-back](starved-read-back.md) | A replica read entries back only if its worker's budget for logs had room at its turn, and busier replicas could always spend that first. |
 | [trimmed-under-follower](trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |

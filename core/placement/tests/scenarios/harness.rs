@@ -63,6 +63,9 @@ pub struct Node {
     pub disk: Disk,
     pub agent: Option<Agent>,
     pub view: Option<PlacementView>,
+    /// The last maps from which it took its peers' addresses, and its links.
+    pub addressed: Option<Arc<ShardMap>>,
+    pub linked: Option<Arc<ShardMap>>,
     pub stops: Vec<Stop>,
     /// What its agent last said of its run.
     pub run: Option<RunStatus>,
@@ -222,6 +225,8 @@ impl Harness {
             disk,
             agent: None,
             view: None,
+            addressed: None,
+            linked: None,
             stops: Vec::new(),
             run: None,
             standing: Default::default(),
@@ -297,7 +302,9 @@ impl Harness {
         let effects: Vec<_> = self.nodes[index].agent.as_mut().unwrap().effects().collect();
         for effect in effects {
             match effect {
-                Effect::Enforce(_) | Effect::Links(_) | Effect::Members(_) | Effect::Route(_) => {}
+                Effect::Enforce(_) | Effect::Route(_) => {}
+                Effect::Members(map) => self.nodes[index].addressed = Some(map),
+                Effect::Links(map) => self.nodes[index].linked = Some(map),
                 Effect::Send { to, message } => {
                     let receiver = self.by_id.get(&to).filter(|&&at| self.nodes[at].disk.id == to);
                     self.transmit(index, receiver.copied(), message);

@@ -518,6 +518,21 @@ fn a_newcomer_whose_disk_hangs_is_given_up_so_that_a_dead_node_can_be_replaced()
 }
 
 #[test]
+fn a_newcomer_lays_out_its_links_by_a_map_that_its_disk_never_saves() {
+    let mut harness = Harness::formed(6);
+    harness.add();
+    while !harness.map().members.contains_key(&harness.nodes[6].disk.id) {
+        harness.step();
+    }
+    harness.stalled_disk = Some(6);
+    harness.run(seconds(30));
+    let newcomer = &harness.nodes[6];
+    assert!(newcomer.view.is_none(), "it has saved a map");
+    assert_eq!(newcomer.addressed.as_ref().map(|map| map.members.len()), Some(7));
+    assert_eq!(newcomer.linked.as_ref().map(|map| map.version), Some(harness.map().version));
+}
+
+#[test]
 fn no_split_begins_on_a_disk_that_is_known_to_hang() {
     let mut harness = Harness::formed(3);
     let shards = harness.map().shards;

@@ -1,0 +1,23 @@
+# Reports and padding kept a thin network full
+
+After a cut of three seconds, idle nodes filled a switch of 10 Mbit/s for good with their remedies for dead links.
+
+**Who found it.** [A run of the scripts that depend on timing](../simulator/seeds-before-0-3-0.md#the-last-runs). `tools/defects/ping_storm.py` had passed since [an earlier storm](ping-storm.md), and failed with the grid.
+
+**How it showed.** All 16 shards were unavailable a minute later.
+
+**The cause.** The switch carries 78 KB a second for each node. Even with the first remedy below, each wrote 27 to 57 KB of reports of dead links, and up to 60 KB of padding on new connections. The losses killed further links, which called for more of both.
+
+**The fix.**
+
+- A link whose peer was out of all reach comes back with no padding, since it did not fail alone.
+- A node whose padded connections keep failing waits up to 4 seconds before it dials more of them.
+- A node with many dead links, whose reports keep changing, waits up to 3 seconds between them.
+
+The script then ended after 26 and 31 seconds in all, of which about 12 pass before the switch is mended.
+
+**Wrong guesses.** The first remedy alone left the switch full in both of two runs. The other two were added together, so what each gains alone on real processes is not known.
+
+**The tests.** `core/transport/tests/grid/storms.rs` has one for each remedy. In bytes a second for each node, they fell from 49,000 to 14,000, from 71,000 to 25,000, and from 11,600 to 5,900.
+
+**The cost.** While many of a node's links keep failing, other nodes hear of a change up to 3 seconds later, and a mended link can be relayed round for 4 seconds longer. After a node has been out of reach, a link to it that loses large packets is trusted until it has lost one.
