@@ -6,10 +6,10 @@ use tallyport_model::{Timestamp, history::Position};
 
 use crate::{
     Site,
-    changes::Extent,
     files::Shelf,
     layers::{Folder, Layer, Stack},
     limits::bases::MEMORY,
+    order::Pieces,
 };
 
 /// The job that adds one shard's changes to its layers.
@@ -17,12 +17,13 @@ use crate::{
 pub struct Fold {
     pub(crate) copied_at: Vec<Timestamp>,
     pub(crate) stack: Stack,
-    pub(crate) pieces: Vec<Extent>,
+    pub(crate) pieces: Pieces,
 }
 
 impl Fold {
     pub(crate) fn run(self, site: &impl Site, shelf: Shelf) -> Result<(Stack, Vec<Layer>)> {
-        let mut folder = Folder::new(site, shelf, self.stack, MEMORY.get());
+        let memory = MEMORY.get().min(site.sorting_memory());
+        let mut folder = Folder::new(site, shelf, self.stack, memory);
         folder.add(
             (shelf, &self.pieces),
             &self.copied_at,

@@ -11,18 +11,11 @@ use tallyport_model::{
     backup::standby::{
         self, Chunk, Item, Mark, PROMOTION, RestoreReport, StandbyOrder, StandbyState,
     },
-    codec::{self, Malformed},
+    codec,
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
 };
 
-use crate::{
-    Site,
-    changes::Extent,
-    files::Shelf,
-    limits::stage::MEMORY,
-    net::Age,
-    sorter::{Sorter, visit_parts},
-};
+use crate::{Site, files::Shelf, limits::stage::MEMORY, net::Age, order::Pieces, sorter::Sorter};
 
 /// What a command says when a recovery has taken back something that a shard had acknowledged.
 pub const LOST_LOG: &str = "a shard has lost part of its log; run the command again";
@@ -102,7 +95,7 @@ pub struct Stage {
     round: Round,
     shard: usize,
     slots: (Slot, Slot),
-    pieces: Vec<Extent>,
+    pieces: Pieces,
     /// The number of the next chunk.
     number: u32,
     ends_round: bool,
@@ -114,14 +107,13 @@ impl Stage {
         let (Round { from, to, .. }, pieces) = (self.round.clone(), mem::take(&mut self.pieces));
         let own = SlotRange { first: self.slots.0, last: self.slots.1 };
         let (mut sorter, mut outcomes, mut outcome_bytes) = (Sorter::default(), Vec::new(), 0);
-        for body in (Shelf { files: site.files(), id: to.backup }).read_pieces(&pieces) {
+        let mut in_order = pieces.read(Shelf { files: site.files(), id: to.backup });
+        for _ in &pieces.extents {
             if sorter.is_full(MEMORY.get()) || outcome_bytes >= MEMORY.get() / 2 {
                 self.send(site, (mem::take(&mut sorter), mem::take(&mut outcomes)), false).await?;
                 outcome_bytes = 0;
             }
-            let body = body?;
-            site.note_progress(body.len())?;
-            visit_parts(&body, |part| {
+            let size = in_order.visit_next(|part| {
                 // mutant: standby_takes_each_change_once
                 if part.position.at <= from.at || part.position.at > to.at {
                     return Ok(());
@@ -134,8 +126,9 @@ impl Stage {
                     outcome_bytes += outcome.len();
                     outcomes.extend(own.contains(entry.slot()).then_some(Item::Outcome(entry)));
                 }
-                Ok::<_, Malformed>(())
+                Ok(())
             })?;
+            site.note_progress(size.unwrap_or(0))?;
         }
         self.send(site, (sorter, outcomes), self.ends_round).await?;
         Ok(self.number)
@@ -147,17 +140,35 @@ impl Stage {
         (sorter, outcomes): (Sorter, Vec<Item>),
         ends_round: bool,
     ) -> Result<()> {
-        let mut items = Vec::new();
-        for (name, net) in sorter.finish() {
-            let patches =
-                net.into_patches(name.key).context("the backup's changes do not fit together")?;
-            items.extend(patches.into_iter().map(Item::Patch));
+        // Patches take many times the sorter's memory, so only a few are made at a time.
+        let (mut items, mut keys) = (Vec::new(), sorter.finish().peekable());
+        loop {
+            for (name, net) in keys.by_ref().take(crate::limits::stage::KEYS_AT_ONCE.get()) {
+                let patches = net.into_patches(name.key);
+                let patches = patches.context("the backup's changes do not fit together")?;
+                items.extend(patches.into_iter().map(Item::Patch));
+            }
+            if keys.peek().is_none() {
+                break;
+            }
+            let mut chunks = standby::divide(items);
+            items = chunks.pop().unwrap_or_default();
+            self.send_chunks(site, chunks, false).await?;
         }
         let mut chunks = standby::divide(items.into_iter().chain(outcomes));
         chunks.resize(chunks.len().max(ends_round.into()), Vec::new());
+        self.send_chunks(site, chunks, ends_round).await
+    }
+
+    async fn send_chunks(
+        &mut self,
+        site: &impl Site,
+        chunks: Vec<Vec<Item>>,
+        ends_round: bool,
+    ) -> Result<()> {
         let (Round { follower, from, to, .. }, shard) = (self.round.clone(), self.shard);
-        let end = self.number + chunks.len() as u32;
-        for (number, items) in (self.number..).zip(chunks) {
+        let end = self.number.checked_add(chunks.len() as u32).context("it has too many chunks")?;
+        for (number, items) in (self.number..end).zip(chunks) {
             let is_last = ends_round && number + 1 == end;
             let header =
                 Chunk { epoch: follower.epoch, from, to, number, is_last, items: Vec::new() };

@@ -1,6 +1,9 @@
 //! The checkpoints of a continuous backup, each of which copies every shard's changes up to one time.
 
-use std::{mem, sync::Mutex};
+use std::{
+    mem,
+    sync::{Mutex, atomic::Ordering::Relaxed},
+};
 
 use anyhow::Result;
 use tallyport_model::{
@@ -34,7 +37,7 @@ impl Backup {
         let series = self.manifest().changes.clone();
         let (open, mut copied) = (Mutex::new(OpenSegment { series, ..Default::default() }), 0);
         let grants = loop {
-            // A key's changes must be stored in order, so a shard's follow those of the one that it came from.
+            // A shard's changes follow those of the one that it came from, so that few are read before their turn.
             let (shards, slots) = (self.shards(), self.manifest().slots());
             let age = |shard: &usize| slots.lineage(GroupId(*shard as u16)).count();
             let mut rest = shards[copied..].to_vec();
@@ -45,7 +48,6 @@ impl Backup {
                     self.copy_changes(host, &groups[it], checkpoint.at, &open).await
                 };
                 host.each(groups.len(), copy).await?;
-                // mutant: parent_changes_first
                 self.pack_loose(host, &open, 1)?;
             }
             copied = shards.len();
@@ -67,6 +69,7 @@ impl Backup {
         self.save(|manifest| {
             manifest.checkpoints = Some(checkpoint.extend(manifest.checkpoints, latest_wall));
             manifest.changes = changes.clone();
+            manifest.is_growing = self.will_grow.load(Relaxed);
             manifest.settings.clone_from(&settings);
             manifest.pasts.extend(&pasts, checkpoint.at);
         })

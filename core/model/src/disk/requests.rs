@@ -115,8 +115,11 @@ pub enum DiskOp {
         /// The next rows of a Raft snapshot.
         rows: SortedRows,
     },
-    /// Engine: records `applied` and flushes at once. Answered by [`DiskCompletion::Installed`].
+    /// Engine: records `applied` and flushes at once. Answered by [`DiskCompletion::Installed`], or by
+    /// [`DiskEvent::Damaged`] unless the engine has stored exactly the copy's chunks.
     Install {
+        /// How many chunks were sent to the engine since the last `Wipe` or `Install`.
+        chunks: u64,
         /// The state that the ingested rows are in.
         applied: Applied,
     },
@@ -190,6 +193,16 @@ pub enum DiskEvent {
         spare: bool,
     },
     /// For every worker, whenever it changes; a disk starts out saying that it is not.
+    NearlyFull {
+        /// Whether it is not full, but has only a few times its reserve left, which a burst of deletes could take.
+        is_near: bool,
+    },
+    /// For every worker, whenever it changes; a disk starts out saying that it is not. Only a full disk is.
+    Reclaiming {
+        /// Whether it has logged all that its reserve allows, until compactions have freed what was deleted.
+        is_behind: bool,
+    },
+    /// For every worker, whenever it changes; a disk starts out saying that it is not.
     Backlog {
         /// Whether the log is written faster than it can be trimmed, so that it should be given no entries.
         is_over: bool,
@@ -198,7 +211,8 @@ pub enum DiskEvent {
     Debt(crate::Debt),
     /// A checksum failed, or an entry's body was malformed. The request is never answered and never
     /// retried. For the owner of `group`, or for every worker if it is `None`, which means that the
-    /// disk can take no more writes.
+    /// disk can take no more writes. Once one of a group's writes has met damage, the engine makes none
+    /// of its later ones, until a `Wipe` or a `Drop`.
     Damaged {
         /// The group whose data is damaged, if the damage is confined to one.
         group: Option<GroupId>,
