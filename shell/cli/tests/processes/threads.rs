@@ -11,9 +11,9 @@ fn restart_with_threads(cluster: &mut Cluster, node: usize, from: u16, to: u16) 
     cluster.await_calm();
 }
 
-/// A node has a set of links for every six workers, and shares only as many as its peer has.
+/// Its links work whatever threads a node and its peers come back with.
 #[test]
-fn nodes_with_one_two_and_three_sets_of_links_trade_with_each_other() {
+fn nodes_with_few_and_many_threads_trade_with_each_other() {
     let mut cluster = Cluster::start(3);
     succeeds(cluster.workload("load peak --players 2000"));
     let mut committed = 0;
