@@ -1,13 +1,13 @@
 //! A real leader over a make-believe log and engine, any part of which can be made to stall.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use bytes::Bytes;
 use tallyport_model::{
     Address, Blob, Clock, Message,
     protocol::ToShard,
     records::{Recipient, ToShardRef},
-    rows::{Changes, Query, Range, Row},
+    rows::{Changes, Query, Range, Row, compact},
     split,
 };
 use tallyport_shard::{Effect, Leader, LoadId, Tuning};
@@ -131,7 +131,11 @@ impl Shard {
             leader.tick(&mut self.clock);
         }
         if !self.stalls.proposals {
-            self.log.extend(leader.take_batch(now));
+            let expand = |entry: Bytes| match compact::expand(&entry) {
+                Cow::Borrowed(_) => entry,
+                Cow::Owned(plain) => plain.into(),
+            };
+            self.log.extend(leader.take_batch(now).map(expand));
         }
         self.rounds += u64::from(leader.take_round());
         if !self.stalls.log {

@@ -10,6 +10,7 @@ mod fixture;
 mod migration;
 mod mixed_releases;
 mod newest;
+mod wrecks;
 
 use std::collections::BTreeSet;
 

@@ -7,6 +7,7 @@
 //! eight bytes of 255, which no timestamp is | an IntentRow that lists no steps | the flat steps
 //! ```
 //!
+//! A plan's row may begin with eight other such bytes, which say whether it [deletes in bulk](crate::eval::plan::vote).
 //! If the intent shares a [delegated string](crate::txn::delegation::overwrites), eight other such bytes come first.
 //! Nothing else would tell a [recovery](crate::LogScan) that a retry could overwrite that string beside it.
 
@@ -25,6 +26,8 @@ use crate::mvcc::cache::Cache;
 
 const FLAT: [u8; 8] = [u8::MAX; 8];
 const SHARES_STRING: [u8; 8] = (u64::MAX - 16).to_le_bytes();
+const IN_BULK: [u8; 8] = (u64::MAX - 1).to_le_bytes();
+const NOT_IN_BULK: [u8; 8] = (u64::MAX - 2).to_le_bytes();
 
 impl Intent {
     /// The head is written as serde would write an [`IntentRow`].
@@ -38,8 +41,12 @@ impl Intent {
         if self.shares_string {
             out.extend_from_slice(&SHARES_STRING);
         }
-        if self.plan.is_none() {
-            out.extend_from_slice(&FLAT);
+        // mutant: choice_is_stored
+        match self.plan.as_ref().map(|plan| plan.chosen_bulk()) {
+            None => out.extend_from_slice(&FLAT),
+            Some(Some(true)) => out.extend_from_slice(&IN_BULK),
+            Some(Some(false)) => out.extend_from_slice(&NOT_IN_BULK),
+            Some(None) => {}
         }
         out.extend_from_slice(&self.holder.owner.priority.start_ts.0.to_le_bytes());
         codec::put_number(self.anchor.0.into(), out);
@@ -84,9 +91,21 @@ fn unmarked(row: &[u8]) -> &[u8] {
     row.strip_prefix(&SHARES_STRING).unwrap_or(row)
 }
 
+/// Whether the intent's Prepare chose to delete in bulk, if its row says. A draft never does.
+pub(super) fn chosen_bulk(row: &[u8]) -> Option<bool> {
+    match *unmarked(row).first_chunk()? {
+        IN_BULK => Some(true),
+        FLAT | NOT_IN_BULK => Some(false),
+        _ => None,
+    }
+}
+
 /// Reads either form.
 pub fn decode_row(row: &[u8]) -> Result<IntentRow, Malformed> {
     let row = unmarked(row);
+    if let Some(rest) = row.strip_prefix(&IN_BULK).or(row.strip_prefix(&NOT_IN_BULK)) {
+        return codec::decode(rest);
+    }
     let Some(mut rest) = row.strip_prefix(&FLAT) else { return codec::decode(row) };
     let mut intent: IntentRow = codec::take(&mut rest)?;
     intent.3 = StepsRef::check(rest)?.to_vec();
@@ -128,13 +147,22 @@ mod tests {
         let expected: IntentRow =
             (Timestamp(9), Slot(5), Slot(6), steps, Some("id".into()), coordinator, None, None);
         let expected = codec::encode(&expected);
-        for form in [&row, &expected] {
+        let chosen = [0xfe, 0xfd].map(|mark| [&[mark][..], &[0xff; 7], &expected].concat());
+        for (form, in_bulk) in [
+            (&row, Some(false)),
+            (&expected, None),
+            (&chosen[0], Some(true)),
+            (&chosen[1], Some(false)),
+        ] {
             assert_eq!(codec::encode(&decode_row(form).unwrap()), expected);
+            assert_eq!(chosen_bulk(form), in_bulk);
         }
         assert!(decode_row(&row[..row.len() - 1]).is_err());
 
         let shared = [&b"\xef\xff\xff\xff\xff\xff\xff\xff"[..], &expected].concat();
         assert_eq!(codec::encode(&decode_row(&shared).unwrap()), expected);
+        let both = [&shared[..8], &chosen[0]].concat();
+        assert!(chosen_bulk(&both) == Some(true) && decode_row(&both).is_ok());
         assert_eq!([&shared, &row, &expected].map(|it| shares_string(it)), [true, false, false]);
     }
 }
