@@ -316,7 +316,9 @@ fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child()
 #[test]
 fn a_sole_survivor_that_was_cut_off_during_a_split_keeps_what_it_had_before() {
     let mut cuts = 0;
-    for delay in (200..=400).step_by(25) {
+    // A split takes from 300 ms to over a second, as the nodes' timers happen to fall.
+    let delays = (200..=1100).step_by(25);
+    for delay in delays.clone() {
         let mut run = cluster_with(4, |setup| {
             let placement = &mut setup.tuning.placement;
             (placement.dead_timeout, placement.repairs_per_node) = (seconds(2), 1);
@@ -358,7 +360,7 @@ fn a_sole_survivor_that_was_cut_off_during_a_split_keeps_what_it_had_before() {
         let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
         assert_eq!(*outputs, [Output::String("old".into())], "an old key is lost, at {delay} ms");
     }
-    assert!(cuts > 0);
+    assert!((1..delays.count()).contains(&cuts), "the delays do not span the cut");
 }
 
 #[test]
