@@ -1,6 +1,6 @@
-//! A bound on the remedies for dead links, which a full network would otherwise keep calling for.
+//! A bound on the reports of dead links, which a full network would otherwise keep calling for.
 //!
-//! Unlike a token bucket, it is charged afterwards, and by what the remedy turned out to cost.
+//! Unlike a token bucket, it charges each report by its length.
 
 use std::time::Duration;
 

@@ -122,9 +122,6 @@ pub(crate) const SMALL_ALLOWANCE_BYTES: usize = 4 * PACKET_BYTES;
 pub(crate) const WINDOW_DELAY: Duration = Duration::from_millis(50);
 /// A dead link must carry this much, which fills a jumbo frame, before it is trusted again.
 pub(crate) const PADDING_BYTES: usize = 9216;
-/// A node whose padded connections keep failing waits before it dials more, at this cost for each.
-pub(crate) const FAILED_PADDING: (Debt, Duration) =
-    (Debt::new(Duration::from_secs(2), Duration::from_secs(4)), Duration::from_secs(1));
 /// A page of history is larger than this only if it has a large transaction.
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Every request has been answered this long after it began, so nobody awaits its pages any more.

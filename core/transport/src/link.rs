@@ -112,10 +112,6 @@ impl Link {
         matches!(self.state, State::Closed)
     }
 
-    pub fn is_open(&self) -> bool {
-        self.connection().is_some()
-    }
-
     /// Whether a connection must show that it carries large packets.
     pub fn needs_padding(&self) -> bool {
         !self.is_trusted && !self.shares_outage

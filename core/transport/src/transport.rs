@@ -59,7 +59,6 @@ pub struct Transport {
     chores_at: Instant,
     reports: TokenBucket,
     long_reports: Debt,
-    failed_padding: Debt,
     bridge_dials: TokenBucket,
     searches: TokenBucket,
     random: fastrand::Rng,
@@ -95,7 +94,6 @@ impl Transport {
             chores_at: now,
             reports: limits::REPORTS,
             long_reports: limits::LONG_REPORTS.0,
-            failed_padding: limits::FAILED_PADDING.0,
             bridge_dials: limits::BRIDGE_DIALS,
             searches: limits::SEARCHES,
             random: fastrand::Rng::with_seed(seed),
@@ -151,9 +149,6 @@ impl Transport {
         let Some(link) = self.links.get_mut(peer) else { return };
         if link.is_route() {
             (self.routes, self.chores_at) = (None, now);
-        }
-        if link.is_open() && link.needs_padding() {
-            self.failed_padding.charge(limits::FAILED_PADDING.1, now);
         }
         // mutant: grid_reroutes_queue
         link.fail().into_parcels().for_each(|parcel| self.forward(parcel, now));

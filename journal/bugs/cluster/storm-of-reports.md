@@ -11,13 +11,13 @@ After a cut of three seconds, idle nodes filled a switch of 10 Mbit/s for good w
 **The fix.**
 
 - A link whose peer was out of all reach comes back with no padding, since it did not fail alone.
-- A node whose padded connections keep failing waits up to 4 seconds before it dials more of them.
 - A node with many dead links, whose reports keep changing, waits up to 3 seconds between them.
 
-The script then ended after 26 and 31 seconds in all, of which about 12 pass before the switch is mended.
+The script then ended after 25, 25 and 28 seconds in all, of which about 12 pass before the switch is mended.
 
-**Wrong guesses.** The first remedy alone left the switch full in both of two runs. The other two were added together, so what each gains alone on real processes is not known.
+**Wrong guesses.** The first remedy alone left the switch full in both of two runs. The second was not tried alone.
+In `c49fc49d9`, a node whose padded connections kept failing also waited up to 4 seconds before it dialled more. Mended links then came back too late for `broken_links_are_survived_in_larger_clusters`, and the script passes as quickly without that.
 
-**The tests.** `core/transport/tests/grid/storms.rs` has one for each remedy. In bytes a second for each node, they fell from 49,000 to 14,000, from 71,000 to 25,000, and from 11,600 to 5,900.
+**The tests.** `core/transport/tests/grid/storms.rs` has one for each remedy. In bytes a second for each node, they fell from 49,000 to 14,000, and from 11,600 to 5,900.
 
-**The cost.** While many of a node's links keep failing, other nodes hear of a change up to 3 seconds later, and a mended link can be relayed round for 4 seconds longer. After a node has been out of reach, a link to it that loses large packets is trusted until it has lost one.
+**The cost.** While many of a node's links keep failing, other nodes hear of a change up to 3 seconds later. After a node has been out of reach, a link to it that loses large packets is trusted until it has lost one.

@@ -72,11 +72,6 @@ impl Transport {
     fn dial_links(&mut self, now: Instant, act: &mut dyn FnMut(Action)) {
         for peer in self.links.peers(|it| it.is_closed() && (it.is_kept() || now < it.wanted_until))
         {
-            // Its peer is reached by another way meanwhile.
-            let link = &self.links[peer];
-            if link.is_fixed && link.needs_padding() && self.failed_padding.must_wait(now) {
-                continue;
-            }
             let must_dial = self.links[peer].is_kept() || self.is_off_grid(peer);
             // If all who had something for a silent node dialled it, it could never catch up.
             // mutant: grid_spares_silent_strangers

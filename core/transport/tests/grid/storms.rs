@@ -1,7 +1,7 @@
 //! What idle nodes write when many links fail at once. A thin network must be able to carry it.
 
 use crate::{
-    network::{Network, id, ms},
+    network::{Network, ms},
     traffic::cluster,
 };
 
@@ -32,23 +32,6 @@ fn links_that_failed_with_the_whole_network_come_back_unpadded() {
     let rate = rate_during(&mut network, 4, |_| {});
     assert!(network.nodes.iter().all(|node| node.transport.dead_links().count() == 0));
     assert!(rate < 30_000, "{rate}");
-}
-
-#[test]
-fn many_links_that_lose_their_padding_are_tried_seldom_and_still_mend() {
-    let mut network = cluster(16);
-    for (one, other) in pairs(16).filter(|it| it.1 > 1) {
-        network.narrowed.extend([((one, other), 5000), ((other, one), 5000)]);
-        network.close(one, other);
-        network.nodes[one].transport.link_down(id(other), network.now);
-        network.run(ms(5));
-    }
-    network.run(ms(5000));
-    let rate = rate_during(&mut network, 30, |_| {});
-    assert!(rate < 40_000, "{rate}");
-    network.narrowed.clear();
-    network.run(ms(15_000));
-    assert!(network.nodes.iter().all(|node| node.transport.dead_links().count() == 0));
 }
 
 #[test]
