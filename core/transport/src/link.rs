@@ -27,6 +27,9 @@ struct Connection {
     echo: Echo,
     /// How much of the news it has been told, and from when more is worth a packet.
     told: (u64, Instant),
+    /// The digests of the layouts that it has been told of, and that its peer has. Zero is none.
+    told_digest: u64,
+    peer_digest: u64,
     pieces: Reassembly,
     /// Until then it does not give way to a connection that the higher ID has made.
     is_preferred_until: Instant,
@@ -58,8 +61,10 @@ pub(crate) struct Link {
     pub is_refused: bool,
     /// When its peer was first heard through another node since it last answered and was trusted, and through which.
     pub heard_around: Option<(Instant, NodeId)>,
-    /// The workers have been told that it is broken.
+    /// Its peer has been heard only through others for long enough to call it broken.
     pub is_broken: bool,
+    /// No way has reached its peer at some time since it was last trusted, so it has not failed alone.
+    pub shares_outage: bool,
     /// It was in doubt at the last chores.
     pub was_doubted: bool,
     doubted_at: Instant,
@@ -87,6 +92,7 @@ impl Link {
             is_refused: false,
             heard_around: None,
             is_broken: false,
+            shares_outage: false,
             was_doubted: false,
             doubted_at: NEVER,
             mended_until: Instant(0),
@@ -104,6 +110,11 @@ impl Link {
 
     pub fn is_closed(&self) -> bool {
         matches!(self.state, State::Closed)
+    }
+
+    /// Whether a connection must show that it carries large packets.
+    pub fn needs_padding(&self) -> bool {
+        !self.is_trusted && !self.shares_outage
     }
 
     /// Whether other nodes must be told of it to know that it is there.
@@ -192,6 +203,8 @@ impl Link {
         self.state = State::Open(Connection {
             echo: Echo::new(wins_ties),
             told: (0, Instant(0)),
+            told_digest: 0,
+            peer_digest: 0,
             pieces: Reassembly::new(pieces),
             is_preferred_until: if is_preferred { now + CROSSED_DIALS } else { now },
             peer_condition: Condition::default(),
@@ -263,7 +276,7 @@ impl Link {
     pub fn write(
         &mut self,
         packet: &mut Vec<u8>,
-        news: &News,
+        (news, digest): (&News, u64),
         condition: Condition,
         now: Instant,
     ) -> bool {
@@ -271,16 +284,20 @@ impl Link {
         // mutant: grid_both_ends_report
         let is_bridge = self.is_bridge || self.announced_until.is_some();
         let (is_kept, is_shunned) = (self.is_kept(), !self.probation.is_served(now));
-        let State::Open(Connection { echo, told, .. }) = &mut self.state else {
+        let needs_padding = self.needs_padding();
+        let State::Open(Connection { echo, told, told_digest, .. }) = &mut self.state else {
             unreachable!("only an open link is ever due")
         };
         Head::reserve(packet);
         // mutant: grid_pads_first_packet
-        if !self.is_trusted && echo.is_unwritten() {
+        if needs_padding && echo.is_unwritten() {
             Item::Padding.write(None, &[0; PADDING_BYTES], packet);
         }
         if told.0 < news.latest() {
             *told = (news.tell(told.0, packet), now + NEWS_GAP);
+        }
+        if mem::replace(told_digest, digest) != digest {
+            Item::Digest.write(None, &digest.to_le_bytes(), packet);
         }
         if self.queue.bytes() > 0 {
             self.used_at = now;
@@ -319,6 +336,7 @@ impl Link {
                 self.mended_until = now + OUTAGE_MEMORY;
             }
             self.is_trusted = self.probation.is_served(now) && !head.is_shunned;
+            self.shares_outage = false;
             self.redial.1 = REDIAL_GAP.0;
             self.heard_around.take_if(|_| self.is_trusted);
         }
@@ -332,6 +350,17 @@ impl Link {
     pub fn pieces(&mut self) -> &mut Reassembly {
         let State::Open(connection) = &mut self.state else { unreachable!("its head was read") };
         &mut connection.pieces
+    }
+
+    pub fn note_digest(&mut self, digest: u64) {
+        if let State::Open(connection) = &mut self.state {
+            connection.peer_digest = digest;
+        }
+    }
+
+    /// The digest of its peer's layout, if that has one.
+    pub fn peer_digest(&self) -> Option<u64> {
+        self.connection().map(|it| it.peer_digest).filter(|&digest| digest != 0)
     }
 
     pub fn note_use(&mut self, now: Instant) {

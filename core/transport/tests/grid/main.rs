@@ -8,5 +8,7 @@ mod lossy;
 mod network;
 mod news;
 mod pages;
+mod relays;
+mod storms;
 mod three_nodes;
 mod traffic;
