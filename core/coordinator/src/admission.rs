@@ -340,6 +340,13 @@ impl Admission {
         }
     }
 
+    /// A leader that is heard from has left a request unanswered. A swamped worker drops requests before their
+    /// replies would be late, so this is the only sign of it besides its reports.
+    pub fn note_dropped(&mut self, class: Class, shard: GroupId, now: Instant) {
+        let window = &mut self.gates[GateId::Shard(class, shard)].window;
+        window.adjust(MAX_LATE_PRESSURE, 1, &self.bounds[class as usize], now);
+    }
+
     fn note_late_reply(&mut self, tuning: &Tuning, now: Instant) {
         let (count, since) = self.late_replies;
         self.late_replies =

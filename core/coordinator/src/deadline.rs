@@ -40,6 +40,11 @@ impl Deadline {
         now >= self.waits_end
     }
 
+    /// When it becomes too late even to wait for a reply.
+    pub fn replies_due(self) -> Instant {
+        self.replies_due
+    }
+
     /// Whether it is too late even to wait for a reply.
     #[inline]
     pub fn is_overdue(self, now: Instant) -> bool {

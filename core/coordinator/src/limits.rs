@@ -35,7 +35,7 @@ pub const MAX_SPARE_OUTPUT_BYTES: usize = 4 << 10;
 // Sweeps.
 
 /// A pass over more calls than this is followed by a rest of so long for each further one, up to a limit.
-/// A visit to a cold call takes a microsecond or two. A deadline may be noticed that much later.
+/// A visit to a cold call takes a microsecond or two. A resend or the end of a wait may be that much later.
 pub const FEW_VISITS: usize = 256;
 pub const REST_PER_VISIT: Duration = Duration::from_micros(30);
 pub const LONGEST_REST: Duration = Duration::from_millis(150);

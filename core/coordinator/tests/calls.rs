@@ -366,6 +366,43 @@ fn a_pass_over_thousands_of_calls_rests_and_then_heeds_what_has_changed() {
 }
 
 #[test]
+fn a_rest_delays_no_call_beyond_its_last_moment() {
+    let tuning = Tuning { initial_window: 6000, ..Tuning::default() };
+    let last_moment = (tuning.deadline + tuning.reply_timeout).as_millis() as u64;
+    let mut rig = Rig::new(tuning);
+    for _ in 0..4000 {
+        rig.submit(write(&KEYS[..1], None));
+    }
+    for _ in 0..last_moment / 10 {
+        rig.hear_leaders();
+        assert_eq!(rig.answers.len(), 0);
+        rig.pass(10);
+    }
+    assert_eq!(rig.answers.len(), 4000);
+}
+
+#[test]
+fn reads_that_a_leader_drops_narrow_its_window() {
+    let admitted_after_a_wait = |is_heard: bool| {
+        let mut rig = Rig::new(Tuning { initial_window: 64, ..Tuning::default() });
+        let read = || Request::Read(steps(&KEYS[..1], Op::Get { field: None }, true));
+        (0..40).for_each(|_| rig.submit(read()));
+        for _ in 0..110 {
+            if is_heard {
+                rig.hear_leaders();
+            }
+            rig.pass(10);
+        }
+        rig.hear_leaders();
+        let before = rig.coordinator.running();
+        (0..20).for_each(|_| rig.submit(read()));
+        rig.coordinator.running() - before
+    };
+    // Silence is a fault, and says nothing of load.
+    assert_eq!([true, false].map(admitted_after_a_wait), [0, 20]);
+}
+
+#[test]
 fn a_quiet_write_whose_prepare_is_lost_tries_again_in_time() {
     let mut rig = Rig::new(Tuning::default());
     rig.submit(write(&KEYS, None));

@@ -8,6 +8,7 @@
 | [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
 | [deadlocked-trades](deadlocked-trades.md) | Trades that read back counters locked them in two orders, and some waited until their deadlines, which the audit saw near a SIGTERM. |
 | [draws-end-nodes](draws-end-nodes.md) | A block of `ZRANDMEMBER key -1000000` held each leader in turn until its watchdog ended it, because draws were made before anything counted them. |
+| [dropped-reads-keep-coming](dropped-reads-keep-coming.md) | Reads that a swamped worker dropped did not narrow any window, and the crowd of them made answers miss the 3 seconds. |
 | [due-jobs-never-move](due-jobs-never-move.md) | A script of 1,200 commands that published got `OVERLOADED` on every try, from an idle cluster. |
 | [fetch-waits-for-purge](fetch-waits-for-purge.md) | No entry could be read back during a purge, which can take seconds, so bulk loads got `UNKNOWN` with no fault, and reads now go on beside it. |
 | [few-waits-are-too-many](few-waits-are-too-many.md) | A script of 17 commands that did a third of the allowed work got the error for chains of 150. |

@@ -302,6 +302,29 @@ impl Coordinator {
         }
     }
 
+    /// Counts a read that is about to be sent again against each shard that has probably dropped it.
+    pub(super) fn note_dropped_read(&mut self, index: usize, now: Instant) {
+        let Call { admission: call, task: Task::Read(read), locked_on, .. } = &self.calls[index]
+        else {
+            return;
+        };
+        let TaskContext { routes, tuning, .. } = &self.context;
+        for part in read.parts.iter().filter(|it| !it.has_outputs()) {
+            let (shard, Some(sent)) = (part.shard, part.sent) else { continue };
+            let has_other_cause = *locked_on == Some(shard)
+                || routes.leader_changed_since(shard, sent)
+                || routes.leader(shard).is_none()
+                || routes.is_silent_for(shard, tuning.ping_delay, now);
+            // mutant: dropped_read_narrows_window
+            if routes.is_overdue(shard, sent, tuning.resend_timeout, now)
+                && !has_other_cause
+                && call.permits.contains(&GateId::Shard(call.class, shard))
+            {
+                self.admission.note_dropped(call.class, shard, now);
+            }
+        }
+    }
+
     /// A call that one shard is holding up must not use up the windows of its other shards and keys.
     pub(super) fn release_idle_permits(&mut self, index: usize, now: Instant) {
         let call = &self.calls[index].admission;

@@ -2,11 +2,16 @@
 //!
 //! A pass over many calls is followed by a rest in proportion, so that passes take a bounded share of the
 //! worker's time. Otherwise a backlog would slow the worker down, and so keep itself going.
+//!
+//! A rest never delays a call's last moment, since what is then left of the promised time is for the worker's turns.
 
 use tallyport_model::{Clock, Instant};
 
-use super::Coordinator;
-use crate::limits::{FEW_VISITS, LONGEST_REST, REST_PER_VISIT};
+use super::{CallId, Coordinator};
+use crate::{
+    deadline::Deadline,
+    limits::{FEW_VISITS, LONGEST_REST, REST_PER_VISIT},
+};
 
 /// Until when each kind of pass rests.
 #[derive(Default)]
@@ -16,6 +21,8 @@ pub(super) struct Rests {
     polls: Instant,
     /// A leader has changed since the last polls.
     has_changed: bool,
+    /// The calls that will be overdue before the polls' rest ends, and when, with the first of them last.
+    ending: Vec<(Instant, CallId)>,
 }
 
 fn rest_after(visits: usize, now: Instant) -> Instant {
@@ -29,7 +36,7 @@ impl Coordinator {
         let now = clock.now();
         self.rests.has_changed |= has_changed;
         if now < self.rests.polls {
-            return;
+            return self.end_overdue_calls(clock);
         }
         // mutant: rest_remembers_new_leader
         let has_changed = std::mem::take(&mut self.rests.has_changed);
@@ -38,6 +45,30 @@ impl Coordinator {
             self.look_among_quiet_calls(has_changed, now);
         }
         self.poll_listed(has_changed, clock);
+        self.list_ending_calls(now);
+    }
+
+    fn list_ending_calls(&mut self, now: Instant) {
+        let Rests { polls, ending, .. } = &mut self.rests;
+        ending.clear();
+        if *polls <= now {
+            return;
+        }
+        ending.extend(self.to_poll.iter().filter_map(|&(index, serial)| {
+            let submitted = self.calls.get(index)?.submitted;
+            let due = Deadline::after(submitted, &self.context.tuning).replies_due();
+            // mutant: rest_delays_no_answer
+            (due < *polls).then_some((due, (index, serial)))
+        }));
+        ending.sort_unstable_by(|first, second| second.cmp(first));
+    }
+
+    fn end_overdue_calls(&mut self, clock: &mut Clock) {
+        while let Some((_, (index, serial))) = self.rests.ending.pop_if(|it| it.0 <= clock.now()) {
+            if self.calls.get(index).is_some_and(|it| it.serial == serial) {
+                self.drive(index, None, clock);
+            }
+        }
     }
 
     /// Hands the quiet calls to the sweeps whose time will be up before the next look. While requests
@@ -83,6 +114,7 @@ impl Coordinator {
                 continue;
             }
             call.is_to_poll = false;
+            self.note_dropped_read(index, now);
             self.release_idle_permits(index, now);
             self.drive(index, None, clock);
         }
