@@ -26,7 +26,7 @@ use tallyport_model::{
 
 use self::fixture::{Fixture, NODES, answers, ask, expect_replies, unpack};
 use crate::{
-    harness::{Cluster, Process, archive, eventually, tallyport},
+    harness::{Cluster, Process, archive, eventually, fails, tallyport},
     session::Session,
 };
 
@@ -121,6 +121,8 @@ fn a_standby_of_an_earlier_release_is_promoted_with_what_it_has_or_catches_up_fi
         let mut fixture = Fixture::unpack(release, "standby");
         assert_eq!(fixture.start_standby()["version"], json!(ClusterVersion::at(Version::OLDEST)));
         let log = fixture.path("follower.log");
+        let refusal = fails(fixture.as_admin("promote --wait 1s"));
+        assert!(refusal.contains("an earlier release fed this standby"), "{refusal}");
         let follower = catches_up.then(|| {
             let mut command = fixture.as_admin("restore --from backups/followed --follow");
             command.current_dir(fixture.path(""));
@@ -129,6 +131,7 @@ fn a_standby_of_an_earlier_release_is_promoted_with_what_it_has_or_catches_up_fi
         let wait = if catches_up { "--wait 60s" } else { "--now" };
         let output = fixture.as_admin(&format!("promote {wait}")).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("half of a"), !catches_up);
         follower.into_iter().for_each(|mut it| assert_eq!(it.exit_code(), Some(0)));
         expect_replies(&mut fixture.admin(1), &fixture.answers["backups"][moment]);
     }

@@ -21,6 +21,7 @@ use crate::{
     limits::{
         full_disk::Finder,
         repeated_names::{self, IfSpent},
+        saving::Saving,
     },
     mvcc::{cache::BlockedRequest, census::ReadPoint},
     txn::{
@@ -273,7 +274,7 @@ impl Leader {
         let is_rationed = match job.task {
             // The request that began it expects its key to be gone.
             Task::Expire(Finder::Request) => false,
-            Task::Expire(Finder::Sweep) => self.outbox.saves_space,
+            Task::Expire(Finder::Sweep) => self.outbox.saving == Saving::Most,
             _ => self.disk_is_full,
         };
         if is_rationed
