@@ -202,6 +202,8 @@ pub struct Report {
     pub disk_full: bool,
     /// Its neighbours find this node slow, so it is kept from leading.
     pub slow: bool,
+    /// It has a map by which to send requests on.
+    pub has_map: bool,
     /// It was told to drain.
     pub draining: bool,
     /// How many requests its coordinator has yet to answer.

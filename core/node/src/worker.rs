@@ -366,6 +366,7 @@ impl Worker {
             log_memory: self.replica_set.log_budget.used(),
             disk_full: self.replica_set.is_disk_full(),
             slow: self.replica_set.is_slow(router.node),
+            has_map: self.ctx.division.newest_map().is_some(),
             draining: coordinator_host.is_draining(),
             requests_in_flight: coordinator_host.in_flight(),
             hot_keys: coordinator_host.coordinator.hot_keys(router.now()),

@@ -19,7 +19,6 @@
 
 mod api;
 mod budget;
-mod debt;
 mod drops;
 mod echo;
 mod gauge;

@@ -7,7 +7,7 @@ use tallyport_model::{
     transport::{QueueLimits, TokenBucket},
 };
 
-use crate::{budget::Budget, debt::Debt};
+use crate::budget::Budget;
 
 /// What a node's owner may choose.
 #[derive(Debug, Clone)]
@@ -129,9 +129,6 @@ pub(crate) const PAGE_LIFETIME: Duration = Duration::from_secs(3);
 
 /// The reports that a node makes of its own links.
 pub(crate) const REPORTS: TokenBucket = TokenBucket::new(3, Duration::from_millis(500));
-/// Every link carries every report, so a run of long ones is slower still, at this cost for each dead link.
-pub(crate) const LONG_REPORTS: (Debt, Duration) =
-    (Debt::new(Duration::from_secs(12), Duration::from_secs(3)), Duration::from_millis(250));
 /// News alone makes a link write at most this often.
 pub(crate) const NEWS_GAP: Duration = Duration::from_millis(50);
 /// How long the news that an extra link has been given up may take to reach every node.

@@ -63,8 +63,6 @@ pub(crate) struct Link {
     pub heard_around: Option<(Instant, NodeId)>,
     /// Its peer has been heard only through others for long enough to call it broken.
     pub is_broken: bool,
-    /// No way has reached its peer at some time since it was last trusted, so it has not failed alone.
-    pub shares_outage: bool,
     /// It was in doubt at the last chores.
     pub was_doubted: bool,
     doubted_at: Instant,
@@ -92,7 +90,6 @@ impl Link {
             is_refused: false,
             heard_around: None,
             is_broken: false,
-            shares_outage: false,
             was_doubted: false,
             doubted_at: NEVER,
             mended_until: Instant(0),
@@ -110,11 +107,6 @@ impl Link {
 
     pub fn is_closed(&self) -> bool {
         matches!(self.state, State::Closed)
-    }
-
-    /// Whether a connection must show that it carries large packets.
-    pub fn needs_padding(&self) -> bool {
-        !self.is_trusted && !self.shares_outage
     }
 
     /// Whether other nodes must be told of it to know that it is there.
@@ -284,13 +276,12 @@ impl Link {
         // mutant: grid_both_ends_report
         let is_bridge = self.is_bridge || self.announced_until.is_some();
         let (is_kept, is_shunned) = (self.is_kept(), !self.probation.is_served(now));
-        let needs_padding = self.needs_padding();
         let State::Open(Connection { echo, told, told_digest, .. }) = &mut self.state else {
             unreachable!("only an open link is ever due")
         };
         Head::reserve(packet);
         // mutant: grid_pads_first_packet
-        if needs_padding && echo.is_unwritten() {
+        if !self.is_trusted && echo.is_unwritten() {
             Item::Padding.write(None, &[0; PADDING_BYTES], packet);
         }
         if told.0 < news.latest() {
@@ -336,7 +327,6 @@ impl Link {
                 self.mended_until = now + OUTAGE_MEMORY;
             }
             self.is_trusted = self.probation.is_served(now) && !head.is_shunned;
-            self.shares_outage = false;
             self.redial.1 = REDIAL_GAP.0;
             self.heard_around.take_if(|_| self.is_trusted);
         }

@@ -14,7 +14,6 @@ use tallyport_model::{
 
 use crate::{
     api::{Action, Counts, Dialler, LinkNews, Order},
-    debt::Debt,
     drops::Drops,
     echo::Pace,
     lateness::LatenessMeter,
@@ -58,7 +57,6 @@ pub struct Transport {
     lateness: LatenessMeter,
     chores_at: Instant,
     reports: TokenBucket,
-    long_reports: Debt,
     bridge_dials: TokenBucket,
     searches: TokenBucket,
     random: fastrand::Rng,
@@ -93,7 +91,6 @@ impl Transport {
             lateness: LatenessMeter::default(),
             chores_at: now,
             reports: limits::REPORTS,
-            long_reports: limits::LONG_REPORTS.0,
             bridge_dials: limits::BRIDGE_DIALS,
             searches: limits::SEARCHES,
             random: fastrand::Rng::with_seed(seed),

@@ -41,7 +41,7 @@
 | [stale-planes](stale-planes.md) | After nodes came back with more than six threads, one restart or broken link made healthy shards unavailable with no end. |
 | [stalled-disk-freezes-routes](stalled-disk-freezes-routes.md) | A node that could not save a shard map routed by an old one, and it now routes by the newest. |
 | [stalled-newcomer-blocks-repair](stalled-newcomer-blocks-repair.md) | The planner never gave up a learner whose disk hung, and a node now tells it of that. |
-| [storm-of-reports](storm-of-reports.md) | After a cut of three seconds, idle nodes filled a switch of 10 Mbit/s for good with their remedies for dead links. |
+| [storm-of-reports](storm-of-reports.md) | This bug is open: after a cut of three seconds, idle nodes filled a switch of 10 Mbit/s for good with their remedies for dead links. |
 | [unreading-newcomer-blocks-repair](unreading-newcomer-blocks-repair.md) | A node told the planner only of writes that hung, and it now probes its disk's reads too. |
 | [starved-read-back](starved-read-back.md) | A replica read entries back only if its worker's budget for logs had room at its turn, and busier replicas could always spend that first. |
 | [trimmed-under-follower](trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |

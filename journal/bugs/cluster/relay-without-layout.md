@@ -18,4 +18,6 @@ That is sooner than the others stop allowing for an old map. A withdrawn node is
 
 **The cost.** A report has one more byte, and a link carries 13 bytes for each change of layout.
 
+**The first form of the fix** made such a newcomer say 200 on `/serving`, since the probe went by its address book. An independent model's test showed that, in `stalled_newcomer_says_serving`. The probe now asks whether the workers have a map.
+
 **What is left.** A group of nodes that all miss a change of members, and are most of each other's peers, does not withdraw. Nothing probes a way from end to end.

@@ -7,7 +7,7 @@ use tallyport_model::{HashSet, Instant, coverage};
 use super::Transport;
 use crate::{
     api::{Action, LinkNews},
-    limits::{CHORES_GAP, LONG_REPORTS, NEWS_LAG},
+    limits::{CHORES_GAP, NEWS_LAG},
     link::Link,
     probation::Probation,
     routes::Search,
@@ -38,15 +38,8 @@ impl Transport {
         let digests = self.links.iter().filter_map(|it| it.1.peer_digest());
         let is_stale = self.standing.is_stale(self.layout.digest(), digests, now);
         let is_withdrawn = is_stale || !self.layout.contains(self.node);
-        let lists: [Vec<_>; 2] = [self.dead_links().collect(), self.links.peers(Link::is_extra)];
-        let cost = LONG_REPORTS.1 * lists[0].len() as u32;
-        self.news.report((self.node, self.run), is_withdrawn, lists, || {
-            let may_report = !self.long_reports.must_wait(now) && self.reports.try_take(now);
-            if may_report {
-                self.long_reports.charge(cost, now);
-            }
-            may_report
-        });
+        let lists = [self.dead_links().collect(), self.links.peers(Link::is_extra)];
+        self.news.report((self.node, self.run), is_withdrawn, lists, || self.reports.try_take(now));
     }
 
     fn close_links(&mut self, now: Instant, act: &mut dyn FnMut(Action)) {
@@ -98,11 +91,6 @@ impl Transport {
     }
 
     fn judge_links(&mut self, now: Instant) {
-        for peer in
-            self.links.peers(|link| link.is_fixed && !link.is_trusted() && !link.shares_outage)
-        {
-            self.link(peer, now).shares_outage = !self.reaches(peer);
-        }
         for peer in self.links.peers(|link| link.is_broken || link.heard_around.is_some()) {
             let is_reached = self.reaches(peer);
             let Some(link) = self.links.get_mut(peer) else { continue };

@@ -9,6 +9,5 @@ mod network;
 mod news;
 mod pages;
 mod relays;
-mod storms;
 mod three_nodes;
 mod traffic;

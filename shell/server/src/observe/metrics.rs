@@ -43,6 +43,7 @@ pub struct WorkerMetrics {
     pub oldest_intent: Duration,
     pub disk_full: bool,
     pub slow: bool,
+    pub has_map: bool,
     pub draining: bool,
     pub rates: Rates,
     /// For each backup that the led shards know of, the time of its latest checkpoint.
@@ -105,7 +106,7 @@ impl MetricsPublisher {
         // A node that is starting takes clients as soon as these metrics show its leaders.
         let is_starting = now < Instant(0) + LEADER_SEARCH_TIMEOUT
             && (self.latest.replicas == 0 || self.latest.leaderless > 0);
-        if is_starting || now - self.latest.at >= PUBLISH_INTERVAL {
+        if is_starting || !self.latest.has_map || now - self.latest.at >= PUBLISH_INTERVAL {
             self.read(worker.report(), now);
             published.lock().expect("a panic stops the node").clone_from(&self.latest);
         }
@@ -122,6 +123,7 @@ impl MetricsPublisher {
             disk_full: report.disk_full,
             log_memory: report.log_memory as u64,
             slow: report.slow,
+            has_map: report.has_map,
             draining: report.draining,
             rates: std::mem::take(&mut self.latest.rates),
             ..WorkerMetrics::default()

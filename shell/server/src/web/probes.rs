@@ -82,7 +82,7 @@ fn why_not_serving(node: &Shared) -> Option<&'static str> {
     let holds_replicas = worker_metrics.iter().any(|metrics| metrics.replicas > 0);
     if let Some(why) = why_unhealthy(node) {
         Some(why)
-    } else if node.address_book.cluster().is_none() {
+    } else if !worker_metrics.iter().all(|metrics| metrics.has_map) {
         Some("not in a cluster yet")
     } else if worker_metrics.iter().any(|metrics| metrics.draining) {
         Some("shutting down")
