@@ -9,6 +9,7 @@
 | [callers-stay-on-cut-off-node](callers-stay-on-cut-off-node.md) | The new rule for hanging up kept most shared connections on a closed cluster-mode port, and the bug is still open for libraries that the node does not know. |
 | [channel-listing-is-partial](channel-listing-is-partial.md) | Merging the nodes' names took so long that healthy nodes counted as silent, and their channels were left out with no error. |
 | [closed-subscribers-keep-memory](closed-subscribers-keep-memory.md) | Slow subscribers lingered with their unsent messages, and other clients were refused for want of memory. |
+| [edges-of-gaps](edges-of-gaps.md) | Five scripts show where the rules for gaps and held messages close the wrong subscribers. |
 | [finalize-closes-subscribers](finalize-closes-subscribers.md) | Rounds no longer wait for a cluster version, so this bug is gone. |
 | [closed-subscriber-pays-twice](closed-subscriber-pays-twice.md) | A subscriber was closed before it had the replies to its writes, so Lettuce made them twice. |
 | [crowded-backlog](crowded-backlog.md) | In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it. |
