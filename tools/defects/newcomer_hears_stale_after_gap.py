@@ -48,7 +48,9 @@ def check():
                 heard.append(int(message[2]))
             jumps = [(a, b) for a, b in pairwise(heard) if b != a + 1]
             if not failed(message) and jumps:
-                holes.append(f"{jumps[:2]} around {counts[0]}..{counts[-1]}, with {sum(map(failed, replies + counts))} errors")
+                holes.append(
+                    f"{jumps[:2]} around {counts[0]}..{counts[-1]}, with {sum(map(failed, replies + counts))} errors"
+                )
             [it.close() for it in (listener, other, *callers)]
         require(not holes, f"{len(holes)} of 6 subscribers stayed open, and heard jumps: {holes}")
 

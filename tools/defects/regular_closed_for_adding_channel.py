@@ -44,7 +44,7 @@ def check():
                             break
             return added, closed
 
-        added, closed = map(sum, zip(*at_once(run, range(33))))
+        added, closed = map(sum, zip(*at_once(run, range(33)), strict=True))
         require(not closed, f"subscribers were closed {closed} times as they added {added} unused channels")
 
 

@@ -30,7 +30,7 @@ def check():
             end = time.monotonic() + 2
             fan_out = f"redis.call('INCR', KEYS[1]) for n = 1, {0 if CONTROL else 500} do redis.call('PUBLISH', ARGV[1] .. n, 1) end return 500"
 
-            def shop(_):
+            def shop(_, end=end, fan_out=fan_out, key=key):
                 client, count = cluster.client(1), 0
                 while time.monotonic() < end:
                     reply = client("EVAL", fan_out, 1, key, "p" * int(sys.argv[2] if sys.argv[2:] else 1000))
@@ -42,7 +42,9 @@ def check():
             time.sleep(1.5)
             closed += failed(listener("PING"))
             [it.close() for it in (listener, *callers)]
-        require(not closed, f"{closed} of 3 subscribers of an unused channel were closed, after {sent} unheard messages")
+        require(
+            not closed, f"{closed} of 3 subscribers of an unused channel were closed, after {sent} unheard messages"
+        )
 
 
 judge(check)

@@ -21,7 +21,10 @@ pub(crate) enum Notice {
     /// The node has missed a message that was published no later than this.
     Gap(Instant),
     /// The node has missed a message, or has had one out of order, which concerns those that have unsubscribed too.
-    GapForLeavers,
+    /// A missed one was published no later than this.
+    GapForLeavers(Option<Instant>),
+    /// The node has joined at this time, and has been sent nothing before.
+    FirstMap(Instant),
 }
 
 /// One worker's notices. Deliveries are bounded by their bytes, and the others by the connections and the peers.

@@ -23,7 +23,10 @@ use tallyport_redis::{
 
 pub(crate) use self::held::ALWAYS;
 use self::held::Held;
-use crate::{ClientLoad, inbox::lock};
+use crate::{
+    ClientLoad,
+    inbox::{Notice, lock},
+};
 
 /// Every message is matched against all of a node's patterns.
 const MAX_PATTERNS: usize = 1024;
@@ -50,7 +53,7 @@ pub(crate) struct Delivery {
     pub channel: Blob,
     /// If it has been dropped, its receivers are closed.
     pub message: Option<Blob>,
-    /// Whether its transaction began while this node was not answering.
+    /// Whether its transaction began while this node was not answering, or before a gap.
     pub is_late: bool,
     /// It is only for connections that had subscribed when it took this number.
     pub number: u64,
@@ -214,7 +217,16 @@ impl Subscribers for ClientLoad {
     fn note_gap(&self, at: Instant) {
         let mut subscriptions = lock(&self.subscriptions);
         subscriptions.seal();
+        subscriptions.held.order.note_gap();
         self.close_subscribers(at);
-        self.close_leavers();
+        self.close_leavers(Some(at));
+    }
+
+    fn note_first_map(&self, at: Instant) {
+        let mut subscriptions = lock(&self.subscriptions);
+        subscriptions.seal();
+        let workers = 0..self.connections.len() as u16;
+        workers.for_each(|worker| self.notify(worker, Notice::FirstMap(at)));
+        self.close_leavers(None);
     }
 }

@@ -83,6 +83,8 @@ pub(super) struct Connection<S> {
     pub has_heard: bool,
     /// Whether it has been given a message. This outlasts its subscriptions until `suspect_until`.
     pub is_listener: bool,
+    /// When it began to subscribe. This too outlasts its subscriptions until `suspect_until`.
+    pub first_subscribed_at: Instant,
     /// Until when a gap closes it for the sake of subscriptions that it has ended.
     pub suspect_until: Instant,
     /// Whether it waits for the response to an unsubscription, and so may yet be given messages before that.
@@ -127,6 +129,7 @@ impl<S: Stream> Connection<S> {
             first_message: 0,
             has_heard: false,
             is_listener: false,
+            first_subscribed_at: Instant(0),
             suspect_until: Instant(0),
             is_unsubscribing: false,
             recent_commands: 0,

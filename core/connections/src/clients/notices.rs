@@ -28,8 +28,9 @@ impl<S: Stream> Clients<S> {
                 Notice::Unsubscribed(ticket) => {
                     self.deliveries.push_back(Owed::Confirmation(ticket))
                 }
-                Notice::Gap(at) => self.close_subscribers(at, now),
-                Notice::GapForLeavers => self.close_recent_leavers(now),
+                Notice::Gap(at) => self.note_gap(at, now),
+                Notice::FirstMap(at) => self.close_subscribers(at),
+                Notice::GapForLeavers(at) => self.close_recent_leavers(at, now),
                 Notice::Survey(ticket, call, found) => self.survey(ticket, call, found, now),
             }
         }

@@ -59,8 +59,12 @@ impl<S: Stream> Clients<S> {
             connection.subscribed_at = now;
             connection.first_message = subscriptions.numbered;
             connection.has_heard = false;
-            connection.is_listener &= now < connection.suspect_until;
-        } else if connection.first_message < subscriptions.sealed_below() {
+            if connection.suspect_until <= now {
+                (connection.is_listener, connection.first_subscribed_at) = (false, now);
+            }
+        } else if connection.first_message < subscriptions.sealed_below()
+            && topics.iter().any(|it| subscriptions.may_hold_for(it))
+        {
             // A sealed message may be owed to it for an old subscription, or precede a hole in the new one.
             connection.first_message = subscriptions.sealed_below();
             connection.has_heard = true;
@@ -85,12 +89,16 @@ impl<S: Stream> Clients<S> {
         }
     }
 
-    /// Closes those that were subscribers at this time. A later one is closed too if it is given any message that came
-    /// before the gap showed, since that may have been on its way for as long.
-    pub(super) fn close_subscribers(&mut self, at: Instant, now: Instant) {
+    pub(super) fn note_gap(&mut self, at: Instant, now: Instant) {
         if at != ALWAYS {
             self.distrusts_late_until = now + SUSPECT_TIME;
         }
+        self.close_subscribers(at);
+    }
+
+    /// Closes those that were subscribers at this time. A later one is closed too if it is given any message that came
+    /// before the gap showed, since that may have been on its way for as long.
+    pub(super) fn close_subscribers(&mut self, at: Instant) {
         let sealed_below = lock(&self.load.subscriptions).sealed_below();
         let subscribers =
             self.connections.iter().filter(|(_, it)| it.session.subscriptions().next().is_some());
@@ -116,14 +124,15 @@ impl<S: Stream> Clients<S> {
         self.deliveries.push_back(Owed::Message(delivery));
     }
 
-    /// Closes those that have lately unsubscribed, and have heard messages or still may.
-    pub(super) fn close_recent_leavers(&mut self, now: Instant) {
+    /// Closes those that have lately unsubscribed, and have heard messages or still may, or came before a missed one.
+    pub(super) fn close_recent_leavers(&mut self, missed_at: Option<Instant>, now: Instant) {
         if self.suspects_until <= now {
             return;
         }
         let suspects = self.connections.iter().filter(|(_, it)| {
+            let may_have_missed = Some(it.first_subscribed_at) <= missed_at;
             // mutant: gap_closes_leavers
-            now < it.suspect_until && (it.is_listener || it.is_unsubscribing)
+            now < it.suspect_until && (it.is_listener || it.is_unsubscribing || may_have_missed)
         });
         for key in Vec::from_iter(suspects.map(|(key, _)| key)) {
             coverage::reached("connections: a gap closes a connection that has unsubscribed");

@@ -44,6 +44,8 @@ pub(crate) struct CommitOrder<T> {
     highest: HashMap<Lane, Rank>,
     queue: VecDeque<Place<T>>,
     next_serial: Serial,
+    /// The transactions below this were announced before the latest gap.
+    first_after_gap: Serial,
 }
 
 struct Txn<T> {
@@ -89,7 +91,16 @@ enum Place<T> {
 impl<T> Default for CommitOrder<T> {
     fn default() -> CommitOrder<T> {
         let (names, txns, uncommitted, committed, highest, queue) = Default::default();
-        CommitOrder { names, txns, uncommitted, committed, highest, queue, next_serial: 0 }
+        CommitOrder {
+            names,
+            txns,
+            uncommitted,
+            committed,
+            highest,
+            queue,
+            next_serial: 0,
+            first_after_gap: 0,
+        }
     }
 }
 
@@ -147,9 +158,15 @@ impl<T> CommitOrder<T> {
         }
     }
 
-    /// Whether a transaction that has committed may have started before its announcement arrived.
+    /// Any transaction that has been announced so far may precede a message that was missed.
+    pub fn note_gap(&mut self) {
+        self.first_after_gap = self.next_serial;
+    }
+
+    /// Whether a transaction that has committed may have started before its announcement arrived, or before a gap.
     pub fn is_late(&self, name: TxnName) -> bool {
-        self.names.get(&name).and_then(|serial| self.txns.get(serial)).is_none_or(|it| it.is_late)
+        let serial = self.names.get(&name).filter(|&&it| it >= self.first_after_gap);
+        serial.and_then(|serial| self.txns.get(serial)).is_none_or(|it| it.is_late)
     }
 
     /// Whether nothing waits.

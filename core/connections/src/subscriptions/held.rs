@@ -5,12 +5,13 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::atomic::Ordering::Relaxed,
 };
 
 use tallyport_model::{
     Blob, Instant, coverage,
-    pubsub::{Topic, TxnName},
+    pubsub::{Namespace, Topic, TxnName},
     request::Ticket,
 };
 
@@ -34,6 +35,8 @@ pub(super) struct Held {
     unheard_bytes: usize,
     /// For each channel or pattern, how many of the messages have counted its subscribers.
     owed: BTreeMap<Topic, usize>,
+    /// How many of the messages there are for each [`digest`] of a channel.
+    channels: BTreeMap<u16, usize>,
     /// The messages with lower numbers came before a gap, so a later one may be missing. No newcomer gets them.
     sealed_below: u64,
     /// Whether a message has come out of order since those who have left were last closed.
@@ -67,7 +70,28 @@ impl Message {
     }
 }
 
+/// It is short, so that many names take little memory. Two that share one cost only a needless closure.
+fn digest(channel: &Topic) -> u16 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(&channel.name[..]) as u16
+}
+
+fn count_down<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) {
+    if let Entry::Occupied(left) = counts.entry(key).and_modify(|it| *it -= 1)
+        && *left.get() == 0
+    {
+        left.remove();
+    }
+}
+
 impl Subscriptions {
+    /// Whether a message that is held now may be for this channel or pattern.
+    pub fn may_hold_for(&self, topic: &Topic) -> bool {
+        match topic.namespace {
+            Namespace::Pattern => !self.held.channels.is_empty(),
+            _ => self.held.channels.contains_key(&digest(topic)),
+        }
+    }
+
     fn next_number(&mut self) -> u64 {
         self.numbered += 1;
         self.numbered - 1
@@ -110,7 +134,7 @@ impl ClientLoad {
         counted.retain(|it| subscriptions.count(it) > 0);
         let count = counted.iter().map(|it| subscriptions.count(it)).sum();
         let number = subscriptions.next_number();
-        let Held { order, bytes, unheard_bytes, owed, has_late_message, .. } =
+        let Held { order, bytes, unheard_bytes, owed, channels, has_late_message, .. } =
             &mut subscriptions.held;
         if count == 0 && txn.is_none() && order.is_empty() {
             return 0;
@@ -126,6 +150,7 @@ impl ClientLoad {
         }
         let text = (count > 0 || is_in_order && has_room).then(|| text.clone());
         counted.iter().for_each(|topic| *owed.entry(topic.clone()).or_default() += 1);
+        *channels.entry(digest(channel)).or_default() += 1;
         let is_late = txn.is_some_and(|name| order.is_late(name));
         let message = Message { channel: channel.clone(), text, number, is_late, counted };
         (*bytes, *unheard_bytes) = (*bytes + message.bytes().0, *unheard_bytes + message.bytes().1);
@@ -144,7 +169,7 @@ impl ClientLoad {
     /// Does what is due once a round's ops have been served.
     pub(super) fn finish_round(&self, subscriptions: &mut Subscriptions) {
         if std::mem::take(&mut subscriptions.held.has_late_message) {
-            self.close_leavers();
+            self.close_leavers(None);
         }
         self.release(subscriptions);
     }
@@ -172,15 +197,11 @@ impl ClientLoad {
     }
 
     fn pass_on(&self, subscriptions: &mut Subscriptions, message: Message) {
-        let Held { bytes, unheard_bytes, owed, sealed_below, .. } = &mut subscriptions.held;
+        let Held { bytes, unheard_bytes, owed, channels, sealed_below, .. } =
+            &mut subscriptions.held;
         (*bytes, *unheard_bytes) = (*bytes - message.bytes().0, *unheard_bytes - message.bytes().1);
-        for topic in message.counted {
-            if let Entry::Occupied(left) = owed.entry(topic).and_modify(|it| *it -= 1)
-                && *left.get() == 0
-            {
-                left.remove();
-            }
-        }
+        message.counted.into_iter().for_each(|topic| count_down(owed, topic));
+        count_down(channels, digest(&message.channel));
         // mutant: newcomer_gets_held_messages
         let is_sealed = message.number < *sealed_below;
         let number = if is_sealed { message.number } else { subscriptions.next_number() };
@@ -206,9 +227,9 @@ impl ClientLoad {
         (0..self.connections.len() as u16).for_each(|worker| self.notify(worker, Notice::Gap(at)));
     }
 
-    /// Ends those that have lately unsubscribed, and may have heard messages with a hole.
-    pub(super) fn close_leavers(&self) {
+    /// Ends those that have lately unsubscribed, and may have heard messages with a hole or missed one at this time.
+    pub(super) fn close_leavers(&self, missed_at: Option<Instant>) {
         let workers = 0..self.connections.len() as u16;
-        workers.for_each(|worker| self.notify(worker, Notice::GapForLeavers));
+        workers.for_each(|worker| self.notify(worker, Notice::GapForLeavers(missed_at)));
     }
 }

@@ -20,6 +20,11 @@ pub trait Subscribers: Send + Sync {
     /// Ends the connections that were subscribers at this time, since they may have missed a message.
     fn note_gap(&self, at: Instant);
 
+    /// The same for a node that has just joined. No publisher knew of it before, so none has a backlog for it.
+    fn note_first_map(&self, at: Instant) {
+        self.note_gap(at);
+    }
+
     /// After a gap, lets no message wait for the transactions that this sender has announced.
     fn give_up_on(&self, _sender: u64) {}
 }
@@ -58,7 +63,7 @@ impl Receiver {
 
     pub fn set_map(&mut self, map: &ShardMap, now: Instant) {
         if std::mem::take(&mut self.may_be_new) && map.members.len() > 1 {
-            self.subscribers.iter().for_each(|it| it.note_gap(now));
+            self.subscribers.iter().for_each(|it| it.note_first_map(now));
         }
         self.nodes = map.members.len();
     }

@@ -279,6 +279,87 @@ fn a_flood_of_plain_messages_that_nobody_hears_closes_no_bystander_and_leaves_no
 }
 
 #[test]
+fn a_bystander_gets_its_held_messages_through_a_plain_flood_even_if_it_adds_a_channel() {
+    for is_adding in [false, true] {
+        let mut node = Node::new(1 << 20);
+        let (load, bystander) = (node.clients.load.clone(), node.connect());
+        bystander.peer.send("SUBSCRIBE price\r\n");
+        serve(&mut node);
+        load.serve(&[1, 2].map(announcement));
+        load.serve(&price(2));
+        load.serve(&vec![plain("offline", b"x"); 20_000]);
+        if is_adding {
+            bystander.peer.send("SUBSCRIBE quiet\r\n");
+            serve(&mut node);
+        }
+        load.serve(&price(1));
+        serve(&mut node);
+        assert!(!bystander.is_finished(), "{is_adding}");
+        assert_eq!(prices_in(&bystander.replies()), "12");
+    }
+}
+
+#[test]
+fn a_commit_that_was_announced_before_a_gap_closes_a_newcomer() {
+    for is_before in [true, false] {
+        let mut node = Node::new(usize::MAX);
+        let (load, client) = (node.clients.load.clone(), node.connect());
+        load.serve(&[announcement(if is_before { 1 } else { 9 })]);
+        load.note_gap(Instant(0));
+        load.give_up_on(9);
+        node.clients.take_notices(Instant(0));
+        client.peer.send("SUBSCRIBE price\r\n");
+        serve(&mut node);
+        if !is_before {
+            load.serve(&[announcement(1)]);
+        }
+        load.serve(&price(1));
+        serve(&mut node);
+        assert_eq!(client.is_finished(), is_before);
+    }
+}
+
+/// Whether a client that subscribes after this event is given a late commit's message.
+fn hears_late_commit_after(event: fn(&ClientLoad, Instant)) -> bool {
+    let mut node = Node::new(usize::MAX);
+    let (load, client) = (node.clients.load.clone(), node.connect());
+    event(&load, Instant(0));
+    node.clients.take_notices(Instant(0));
+    client.peer.send("SUBSCRIBE price\r\n");
+    serve(&mut node);
+    load.serve(&[announcement(1)]);
+    load.serve(&late_price(1));
+    serve(&mut node);
+    !client.is_finished() && prices_in(&client.replies()) == "1"
+}
+
+#[test]
+fn a_first_map_makes_no_late_commit_suspect() {
+    assert!(hears_late_commit_after(ClientLoad::note_first_map));
+}
+
+#[test]
+fn a_gap_closes_a_leaver_that_has_heard_nothing_unless_it_came_afterwards() {
+    for (missed_at, is_closed) in [(0, false), (1, true), (2, true)] {
+        let mut node = Node::new(usize::MAX);
+        let (load, client) = (node.clients.load.clone(), node.connect());
+        let at = |seconds| Instant(0) + Duration::from_secs(seconds);
+        for (second, command) in (1..).zip(["SUBSCRIBE", "UNSUBSCRIBE"].repeat(2)) {
+            client.peer.send(format!("{command} price\r\n"));
+            node.collect_events();
+            let (ticket, call) = node.next_call(at(second)).unwrap();
+            let Call::Subscriptions { topics, is_adding } = call else { panic!("{call:?}") };
+            node.clients.change_subscriptions(ticket, &topics, is_adding, at(second));
+            node.turn(at(second));
+        }
+        load.note_gap(at(missed_at));
+        node.clients.take_notices(at(5));
+        node.turn(at(5));
+        assert_eq!(client.is_finished(), is_closed, "{missed_at}");
+    }
+}
+
+#[test]
 fn a_gap_that_shows_only_after_a_subscriber_has_left_still_closes_it() {
     for (is_late_commit, seconds) in [(true, 5), (false, 5), (true, 60), (false, 60)] {
         let mut node = Node::new(usize::MAX);
@@ -304,7 +385,7 @@ fn a_gap_that_shows_only_after_a_subscriber_has_left_still_closes_it() {
         node.clients.take_notices(now);
         node.turn(now);
         let is_recent = seconds == 5;
-        let expected = [is_recent, is_recent || !is_late_commit, false];
+        let expected = [is_recent, is_recent || !is_late_commit, is_recent && !is_late_commit];
         assert_eq!(clients.map(|it| it.is_finished()), expected, "{is_late_commit} {seconds}");
     }
 }
@@ -383,4 +464,29 @@ fn a_subscriber_that_has_heard_a_hole_is_closed_however_late_that_shows() {
     node.clients.take_notices(now);
     node.turn(now);
     assert!(client.is_finished(), "it has heard a hole, and stays open");
+}
+
+/// This is an open bug: `journal/bugs/connections/edges-of-gaps.md`.
+#[test]
+#[should_panic(expected = "it has missed nothing")]
+fn a_late_commit_that_began_after_a_gap_closes_nobody() {
+    assert!(hears_late_commit_after(ClientLoad::note_gap), "it has missed nothing");
+}
+
+/// This is an open bug: `journal/bugs/connections/edges-of-gaps.md`.
+#[test]
+#[should_panic(expected = "it has missed nothing")]
+fn a_subscriber_that_adds_an_unused_pattern_keeps_its_sealed_messages() {
+    let mut node = Node::new(1 << 20);
+    let (load, client) = (node.clients.load.clone(), node.connect());
+    client.peer.send("SUBSCRIBE price\r\n");
+    serve(&mut node);
+    load.serve(&[1, 2].map(announcement));
+    load.serve(&price(2));
+    load.serve(&vec![plain("offline", b"x"); 20_000]);
+    client.peer.send("PSUBSCRIBE quiet*\r\n");
+    serve(&mut node);
+    load.serve(&price(1));
+    serve(&mut node);
+    assert!(!client.is_finished(), "it has missed nothing");
 }
