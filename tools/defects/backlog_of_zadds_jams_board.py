@@ -70,6 +70,7 @@ def check(only_reads):
 
         refused = sum(at_once(read, range(16)))
         require(not refused, f"{refused} of 80 ZRANKs were refused")
+        eventually(10, lambda: failed(client("ZADD", board, 1, "last")) and "ZADD is refused", "after the outage")
 
 
 judge(lambda: check(only_reads=False) or check(only_reads=True))

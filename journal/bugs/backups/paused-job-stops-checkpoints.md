@@ -12,4 +12,4 @@
 
 **The test.** `no_backup_waits_for_ever_for_a_jobs_process_that_is_paused`.
 
-**The first form of the fix** then waited for the killed process without limit. Another independent model's test held one with a debugger, in `debugged_job_stops_checkpoints`. A thread now reaps it, and the job waits a second at most.
+**The first form of the fix** then waited for the killed process without limit. Another independent model's test held one with a debugger, in `debugged_job_stops_checkpoints`. A thread now reaps it, and the job waits a second at most. A third test found a second such wait, in `killed_debugged_job_stops_checkpoints`, and both now share that bound.

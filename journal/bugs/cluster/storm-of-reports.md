@@ -24,7 +24,7 @@ In `c49fc49d9`, a node whose padded connections kept failing also waited up to 4
 
 ## What is left
 
-An independent model's test of the attempt showed that it only moved the limit. Twenty nodes on the same switch still stopped, in `storm_among_twenty`, and so did sixteen on 7 Mbit/s.
+An independent model's test of the attempt showed that it only moved the limit. Twenty nodes on the same switch still stopped, and so did sixteen on 7 Mbit/s.
 It also made a new bug. A node that loses large packets on all of its links came back unpadded every time, and was given leaders, with 33 elections in 75 seconds. `leaders_return_to_node_without_jumbo_frames` guards against that. Waiving the padding only once has not been tried.
 
 The same test found that such a node is often not replaced under writes of 2 KB, with or without the attempt, and in `46479ff47` too. That is `node_without_jumbo_frames_is_never_replaced`, whose cause has not been traced. It does not fail in every run.

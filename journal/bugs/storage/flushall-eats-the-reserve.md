@@ -10,7 +10,7 @@ A `FLUSHALL` of small hashes logged more than the reserve of small disks, and a 
 
 **The fix.** While disks are full, and for a minute afterwards, one change deletes any collection whose names come to 128 bytes. What a request logs then depends on its keys' names, and hardly on what they hold.
 
-**The cost.** In that time the engine gets more deleted ranges, which slow reads until they are compacted.
+**The cost.** In that time the engine gets more deleted ranges, which slow reads until they are compacted. An independent model's test found that a node which restarts just after 300,000 such deletes takes 10 to 15 seconds to serve, against 0.7. That is `deleted_small_hashes_stall_recovery`, and it is open. By reading, each range makes `Folded::forget` go through all of a checkpoint's outcomes.
 
 **The tests** are `tools/defects/flushall_eats_the_reserve.py` and `a_full_shard_deletes_small_collections_by_one_change_each`.
 

@@ -17,3 +17,8 @@ Behind a lost anchor, a sorted set's tail grew until it could not be read, or un
 **The cost.** A sorted set that has 256 notes, and on which a write has met over 4 MiB of merging, takes no writes while an intent on it waits for a lost shard. If that intent aborts, each read merges the tail for itself until the next write.
 
 **What else was weighed.** A list counts its tail from its header. A sorted set's header cannot tell that, and counting the notes would make every write load them.
+
+## What is left
+
+A third test showed that four such batches in a row leave 256 small notes, and close a key whose tail one write would have merged. That is `few_batches_close_board`. The key should close only if its tail alone passes the allowance.
+The two scripts of backlogs are closed in that way after 256 members, so they no longer build a long tail.

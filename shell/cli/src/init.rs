@@ -68,14 +68,19 @@ pub fn run(args: Args) -> Result<()> {
 
 /// The nodes may have only just been started.
 fn first_to_answer(host: &Host) -> Result<Client> {
+    if !host.has_several() {
+        return host.client();
+    }
     let began = Instant::now();
-    while host.has_several() && began.elapsed() < STARTING_TIME {
+    loop {
+        // Silent hosts can use up the time in one round, so the last begins after it.
+        let is_last = began.elapsed() >= STARTING_TIME;
         if let Some(client) = host.clients_of_each()?.flatten().next() {
             return Ok(client);
         }
+        ensure!(!is_last, "no node of --host answers; `tallyport status --host` with one says why");
         sleep(POLL_INTERVAL);
     }
-    host.client()
 }
 
 /// Decides when a cluster that is starting may be called ready.

@@ -31,7 +31,10 @@ pub fn run(args: Args) -> Result<()> {
         // No member has answered. There is no cluster if every node says so, and otherwise its members may be down.
         Err(error) if args.host.has_several() => {
             let all: Option<Vec<_>> = args.host.clients_of_each()?.collect();
-            all.and_then(|mut all| ask(all.swap_remove(0)).ok()).ok_or(error)?
+            let status = all.and_then(|mut all| ask(all.swap_remove(0)).ok());
+            status.ok_or_else(|| {
+                error.context("some node of --host is down, and no other is a member")
+            })?
         }
         result => result?,
     };

@@ -95,10 +95,11 @@ impl Allowance {
         evaluation: &Evaluation,
         cache: &Cache,
         (open, is_empty): (BatchId, bool),
+        saving: Saving,
     ) -> bool {
         let logged = |(key, new): (_, &Overlay)| {
             // A record in history names each field, however the rows are deleted.
-            if !cache.records_history && new.empties_bulky_key(&cache[key], Saving::Most) {
+            if !cache.records_history && new.empties_bulky_key(&cache[key], saving) {
                 new.logged_bytes_but_fields(&cache[key]) + row_keys::row_overhead(&cache[key].name)
             } else {
                 new.logged_bytes(&cache[key])

@@ -5,8 +5,9 @@
 pub enum Saving {
     #[default]
     Nothing,
-    /// Its disk is nearly full, as it may be for months. Large collections are deleted by one change.
+    /// Its disk is nearly full, as it may be for months. Large collections are deleted by one change, and the
+    /// sweep is rationed.
     Some,
-    /// Its disks are full, or have just been. Small collections are too, and the sweep is rationed.
+    /// Its disks are full, or have just been. Small collections are deleted by one change too.
     Most,
 }

@@ -125,12 +125,15 @@ fn left_after_expiry(fields: usize, set_disks: impl Fn(&mut Harness)) -> usize {
 }
 
 #[test]
-fn a_disk_that_is_only_nearly_full_does_not_slow_expiry() {
+fn a_disk_that_is_nearly_full_slows_only_an_expiry_that_logs_much() {
     let nearly_fill = |harness: &mut Harness| {
         let Shard { leader, clock, .. } = harness.shard('b');
         leader.save_space(true, clock.now());
     };
-    assert_eq!([100, 500].map(|fields| left_after_expiry(fields, nearly_fill)), [0; 2]);
+    // The smaller hashes are logged field by field, and the larger by one change each.
+    assert!(left_after_expiry(100, nearly_fill) > 100 * 101);
+    assert_eq!(left_after_expiry(500, nearly_fill), 0);
+    assert_eq!(left_after_expiry(100, |_| {}), 0);
 }
 
 #[test]

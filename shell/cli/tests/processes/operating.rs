@@ -43,10 +43,11 @@ fn status_and_init_use_the_first_host_that_answers_although_it_is_in_no_cluster(
         tallyport(&format!("status --host {host}")).output().unwrap().status.success().then_some(())
     });
     let status = |hosts: String| tallyport(&format!("status --host {hosts}")).output().unwrap();
-    assert!(!status(format!("{dead},{host}")).status.success(), "the dead node may be a member");
-    assert!(
-        String::from_utf8_lossy(&status(format!("{host},{host}")).stdout).contains("NO CLUSTER")
-    );
+    // The dead node may be a member.
+    let (doubt, sure) = (status(format!("{dead},{host}")), status(format!("{host},{host}")));
+    assert_eq!((doubt.status.code(), sure.status.code()), (Some(1), Some(0)));
+    assert!(String::from_utf8_lossy(&doubt.stderr).contains("some node of --host is down"));
+    assert!(String::from_utf8_lossy(&sure.stdout).contains("NO CLUSTER"));
     says("init --nodes 1");
     assert!(!says("status").contains("NO CLUSTER"));
 }

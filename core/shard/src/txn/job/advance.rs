@@ -274,13 +274,19 @@ impl Leader {
         let is_rationed = match job.task {
             // The request that began it expects its key to be gone.
             Task::Expire(Finder::Request) => false,
-            Task::Expire(Finder::Sweep) => self.outbox.saving == Saving::Most,
+            Task::Expire(Finder::Sweep) => self.outbox.saving != Saving::Nothing,
             _ => self.disk_is_full,
         };
         if is_rationed
             && let Ok(evaluation) = &evaluation
             && let entry = (self.outbox.open_batch(), open.bytes == 0)
-            && !allowance.admit_to_log(&job.plan, evaluation, &self.cache, entry)
+            && !allowance.admit_to_log(
+                &job.plan,
+                evaluation,
+                &self.cache,
+                entry,
+                self.outbox.saving,
+            )
         {
             coverage::reached("a delete waits for full disks");
             return self.refuse(job, Refusal::Busy, clock);

@@ -1,14 +1,13 @@
 //! A node's hold on a [process](super::process) that does its jobs.
 
 use std::{
-    io::{ErrorKind, Read},
+    io::{self, ErrorKind, Read},
     os::{
         fd::OwnedFd,
         unix::{ffi::OsStrExt, net::UnixStream, process::CommandExt},
     },
     path::{Path, PathBuf},
-    process::{self, Command, Stdio},
-    sync::mpsc,
+    process::{self, Command, ExitStatus, Stdio},
     thread,
     time::{Duration, Instant},
 };
@@ -75,6 +74,19 @@ impl Child {
         Ok(Child { _counted: CountedProcess::new(process.id()), process, socket })
     }
 
+    /// Returns nothing if the process lingers, as under a debugger or on a hung disk. Its job must not wait for that.
+    fn kill(&mut self) -> Option<io::Result<ExitStatus>> {
+        _ = self.process.kill();
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        loop {
+            let status = self.process.try_wait().transpose();
+            if status.is_some() || Instant::now() >= deadline {
+                return status;
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     pub fn has_ended(&mut self) -> bool {
         !matches!(self.process.try_wait(), Ok(None))
     }
@@ -89,7 +101,7 @@ impl Child {
         let assignment = Assignment { memory, directory, order };
         let sent = wire::send(&self.socket, &assignment).map_err(Into::into);
         sent.and_then(|()| self.attend(errand)).map_err(|error| {
-            let kind = error.downcast_ref::<std::io::Error>().map(|it| it.kind());
+            let kind = error.downcast_ref::<io::Error>().map(|it| it.kind());
             use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
             match kind {
                 Some(BrokenPipe | ConnectionReset | UnexpectedEof) => self.explain_end(memory),
@@ -141,8 +153,8 @@ impl Child {
 
     /// Says why the process has closed its socket.
     fn explain_end(&mut self, memory: usize) -> anyhow::Error {
-        _ = self.process.kill();
-        let status = self.process.wait().context("its process is lost");
+        let Some(status) = self.kill() else { return anyhow!("its process does not end") };
+        let status = status.context("its process is lost");
         let mut words = Vec::new();
         if let Some(stderr) = self.process.stderr.take() {
             _ = stderr.take(COMPLAINT_LENGTH as u64).read_to_end(&mut words);
@@ -160,14 +172,10 @@ impl Child {
 
 impl Drop for Child {
     fn drop(&mut self) {
-        if self.has_ended() {
-            return;
+        if self.kill().is_none() {
+            let pid = Pid::from_child(&self.process);
+            thread::spawn(move || waitpid(Some(pid), WaitOptions::empty()));
         }
-        _ = self.process.kill();
-        // A debugger or a hung disk can keep it for ever, and its job must go elsewhere meanwhile.
-        let (pid, (reaping, reaped)) = (Pid::from_child(&self.process), mpsc::channel());
-        thread::spawn(move || reaping.send(waitpid(Some(pid), WaitOptions::empty())));
-        _ = reaped.recv_timeout(EXIT_TIMEOUT);
     }
 }
 
