@@ -1,7 +1,7 @@
 """`init` is started a second before three nodes. Its list names them first, and then two hosts that say nothing, as hung
 machines do. It must form the cluster. With DEFECTS_CONTROL=1 the last two refuse connections.
 
-Promise: the help of --host (the first that answers), and journal/bugs/cluster/host-list-before-init.md. tallyport-m12 passes.
+Promise: the help of --host (the first that answers), and journal/bugs/cluster/host-list-before-init.md.
 
 Cause: `first_to_answer` (shell/cli/src/init.rs) asks the hosts in turn, and each silent one takes 5 of its 10 seconds, so the nodes
 are asked only once. It then falls back on a client of all hosts, which accepts only members, and so can never form a cluster."""

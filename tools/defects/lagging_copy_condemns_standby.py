@@ -2,7 +2,7 @@
 copy of that backup which is a few seconds behind the standby (another region's, say). It must follow, or say to wait, and not
 tell the operator to erase a sound standby. With DEFECTS_CONTROL=1 it is given the backup itself.
 
-Promise: docs/runbook/upgrade.md: "The command accepts the standby if the first cluster has never split". tallyport-m10 follows,
+Promise: docs/runbook/upgrade.md: "The command accepts the standby if the first cluster has never split". An earlier build follows,
 and says "this backup has yet to reach that time".
 
 Cause: `shows_no_split` (shell/cli/src/backup/inherited.rs) is false both for a split and for a backup that is merely behind,

@@ -15,3 +15,8 @@
 **The cost.** On a nearly full disk, collections that are logged member by member expire slowly. With history on, that is all of them.
 
 **The tests** are `tools/defects/expiry_crawls_on_nearly_full_disk.py` and `lifetimes_outrun_a_nearly_full_disk.py`, and the shard's `a_disk_that_is_nearly_full_slows_only_an_expiry_that_logs_much` and `a_full_shard_charges_an_expiry_only_for_what_it_logs`.
+
+## What is left
+
+A third test measured that cost, in `expiry_crawls_with_history`. With history on and a disk 65% used, 3,000 sets of 1,000 members took over 25 seconds against 6 in `46479ff47`, and counts, snapshots and backups were refused meanwhile. 50,000 sets of 100 took 19 seconds against 5 with history off.
+The ration stays, since running out of space is worse. It should begin only nearer the reserve, or grow with the free space.

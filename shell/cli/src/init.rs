@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use tallyport_client::Client;
 use tallyport_model::placement::{AdminAnswer, Status};
@@ -78,7 +78,12 @@ fn first_to_answer(host: &Host) -> Result<Client> {
         if let Some(client) = host.clients_of_each()?.flatten().next() {
             return Ok(client);
         }
-        ensure!(!is_last, "no node of --host answers; `tallyport status --host` with one says why");
+        if is_last {
+            Admin::without_retries(host.client()?)
+                .status()
+                .context("no node of --host can be used")?;
+            return host.client();
+        }
         sleep(POLL_INTERVAL);
     }
 }

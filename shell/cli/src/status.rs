@@ -32,9 +32,7 @@ pub fn run(args: Args) -> Result<()> {
         Err(error) if args.host.has_several() => {
             let all: Option<Vec<_>> = args.host.clients_of_each()?.collect();
             let status = all.and_then(|mut all| ask(all.swap_remove(0)).ok());
-            status.ok_or_else(|| {
-                error.context("some node of --host is down, and no other is a member")
-            })?
+            status.ok_or_else(|| error.context("no member of --host could be asked"))?
         }
         result => result?,
     };

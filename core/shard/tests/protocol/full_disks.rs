@@ -121,7 +121,10 @@ fn left_after_expiry(fields: usize, set_disks: impl Fn(&mut Harness)) -> usize {
         harness.pass(10);
     }
     harness.pass(20);
-    rows(&mut harness, 1) - before
+    let left = rows(&mut harness, 1) - before;
+    harness.pass(30_000);
+    assert_eq!(rows(&mut harness, 1), before, "the sweep has stalled");
+    left
 }
 
 #[test]

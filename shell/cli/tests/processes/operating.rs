@@ -46,7 +46,7 @@ fn status_and_init_use_the_first_host_that_answers_although_it_is_in_no_cluster(
     // The dead node may be a member.
     let (doubt, sure) = (status(format!("{dead},{host}")), status(format!("{host},{host}")));
     assert_eq!((doubt.status.code(), sure.status.code()), (Some(1), Some(0)));
-    assert!(String::from_utf8_lossy(&doubt.stderr).contains("some node of --host is down"));
+    assert!(String::from_utf8_lossy(&doubt.stderr).contains("could be asked"));
     assert!(String::from_utf8_lossy(&sure.stdout).contains("NO CLUSTER"));
     says("init --nodes 1");
     assert!(!says("status").contains("NO CLUSTER"));
